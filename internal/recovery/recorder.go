@@ -348,7 +348,7 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 	record := LogRecord{
 		ID: c.ID, Name: c.Name, Version: c.Version, Open: chain.Link{Number: open.Number, ID: open.ID, End: open.Beginning()},
 		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Migration: c.Migration, Restores: c.Restores,
-		Forerunners: c.Forerunners, Source: open.Source, HeldTrim: b.heldTrimOf(c), Dropped: c.Dropped, Branches: c.Branches,
+		Forerunners: c.Forerunners, InheritedFence: c.InheritedFence, Source: open.Source, HeldTrim: b.heldTrimOf(c), Dropped: c.Dropped, Branches: c.Branches,
 	}
 	record.Announced = c.Layout.Replicas == 1
 	if c.Layout.Replicas == 1 && open.Number == 0 {

@@ -221,6 +221,7 @@ func (w *walk) makeHead(last *chain.Segment) {
 		if len(h.Forerunners) == 0 {
 			h.Forerunners = record.Forerunners
 		}
+		h.InheritedFence = cmp.Or(h.InheritedFence, record.InheritedFence)
 	}
 	h.Restores = append(w.e.pastRestores(w.logEvidence), w.e.restore)
 	w.recallPast()

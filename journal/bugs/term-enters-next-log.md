@@ -8,6 +8,11 @@ Found by two models testing the clients, a loss and a wrong answer. **Fixed.**
   Go's `Lead` now honours `Only`. Rust has `Log::only`, which keeps the SQLite example's reads, trims and terms to one log.
 - **Attack.** At first the batch kept that generation when its writer moved on to the next log, so that log's rightful leader was `FENCED`. It is now decided for each log: see the case `fence/term-of-next-log`.
 - **Rejected.** A log's ID in `Term`, which programs that copy the two numbers would not pass on. And a random first generation, which would fence every program that names none.
-- **Scope.** The fix is in the client that called `Lead`. A program that makes its own fences, or hands a term to another process, must keep to one log by its ID.
-- **Tests.** The conformance case `fence/term-of-deleted-log`, `TestTheLeaderOfADeletedLedgerLeavesTheNextAlone` and `a_handle_on_only_one_log_spares_the_next`.
-- **Cost.** A client that has led a deleted log cannot use fences of its own choosing in the next one unless they are above its old terms.
+- **Second fix.** That covered only the client that had called `Lead`. A review by a model showed a writer with a fence of its own choice write to the next log, and depose its leader.
+  A deletion now reads the log's last fence from the sealed segment, and leaves it in the name's tombstone. [The next log](../../internal/meta/chain/inherited.go) begins in that generation, and refuses the fences from 1 to that one.
+  The clients keep their memory, which covers a cluster below version 4, and a name whose tombstone a restore has lost.
+- **Rejected for that.** To ask the sequencer before the seal misses a fence that is raised in between, and after the seal it may be dead. To start the new log at the old fence shuts out every plain append.
+  To let "no fence" count as the lowest accepted one keeps a leader with exactly that fence from shutting plain appends out. To report fence 0 leaves the `Lead` of released clients refused for ever.
+  To hand on the generation of a lost end would keep the next log's own lost end from raising it.
+- **Tests.** `inherited_fence_test.go` in `test/e2e`, the conformance case `fence/term-of-deleted-log`, `TestTheLeaderOfADeletedLedgerLeavesTheNextAlone` and `a_handle_on_only_one_log_spares_the_next`.
+- **Cost.** A deletion reads one more batch, or more if the last ones were all refused. Deleting a log no longer cures a fence that was raised too far: `log reset-fence` does.

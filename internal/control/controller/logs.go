@@ -11,6 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -96,6 +97,7 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 			return err
 		}
 		open, successor := log.Chain.Open(), log.Chain.Successor
+		var end *batch.Boundary
 		err := c.logs.Store.Prepare(t, func() error { return c.Handovers.EndSuccessor(t, log) })
 		if errors.Is(err, handover.ErrRival) {
 			log.Changed.WaitFor(t, pollEvery)
@@ -105,11 +107,15 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 			if err := c.logs.Store.CheckWritable(t); err != nil {
 				return err
 			}
-			_, err = c.Handovers.EndOpen(t, log, open, nil)
+			var found batch.Boundary
+			if found, err = c.Handovers.EndOpen(t, log, open, nil); err == nil {
+				end = &found
+			}
 		}
 		if err != nil && open.Restored == nil {
 			return fmt.Errorf("the log must be sealed before it is deleted (if its nodes are gone for good, see 'switchyard log accept-loss'): %w", err)
 		}
+		fence := c.fenceLeftBy(t, log.Chain, open, end)
 		if open.Number != announced {
 			if err := c.BeforeDelete(t, log.Chain.ID, open.Number); err != nil {
 				return err
@@ -118,7 +124,7 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		if err := c.logs.Store.Keep(t, c.logs.Store.Unheard(log.Chain, open.Number+1)...); err != nil {
 			return err
 		}
-		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, successor.Identity(), request); err != nil {
+		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, successor.Identity(), request, fence); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,7 @@ func (a Answer) Err() *api.Error {
 	case api.Error_WRONG_TAIL:
 		return fail("the tail was %d, not the one expected", a.Value)
 	case api.Error_FENCED:
-		return fail("the fence is now %d: another writer has raised it, or a reset or an accepted loss has begun a later generation", a.Value)
+		return fail("the fence is now %d: another writer has raised it, a deleted log of this name had come that far, or a reset or an accepted loss has begun a later generation", a.Value)
 	case api.Error_FORBIDDEN:
 		if a == refusedByStandby {
 			return api.Errorf(a.Code, "the log is a standby, and takes no appends until 'switchyard log promote'")

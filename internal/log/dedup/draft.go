@@ -30,6 +30,8 @@ type Draft struct {
 	IsCopy bool
 	// Branch goes into the record of a promotion. See [State.BranchOff].
 	Branch uint64
+	// Inherited has the fences that the log refuses although its own is lower.
+	Inherited Inherited
 	// OnFull, if set, is called for each append that is refused because the table is short of room.
 	OnFull func()
 	// Admit, if set, has the last word on each record that would be written.
@@ -92,7 +94,7 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 
 	switch {
 	case r.Sequence < next:
-		return d.repeat(r, w, p, next, stoppedBelow), false
+		return d.Inherited.show(&d.state, d.repeat(r, w, p, next, stoppedBelow)), false
 	case r.PipelineStart < stoppedBelow:
 		return Answer{Code: api.Error_STOPPED}, false
 	case r.Sequence > next:
@@ -117,7 +119,7 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	if !busy {
 		p = d.pending.add(r.Writer)
 	}
-	r.Verdict = d.state.judge(r)
+	r.Verdict = d.state.judge(r, d.Inherited)
 	if r.Verdict != batch.Landed {
 		r.Count, r.Entries, p.stoppedBelow = 0, nil, r.Sequence+1
 	} else if stranger {
@@ -129,7 +131,7 @@ func (d *Draft) Decide(r *batch.Record) (answer Answer, fresh bool) {
 	p.push(r.Sequence, decided)
 	d.records++
 	d.reserved[r.Writer.Principal()]++
-	return decided.answer(), true
+	return d.Inherited.show(&d.state, decided.answer()), true
 }
 
 // mayHaveLostCount reports whether a writer that is not in the table may have used sequence numbers of which nothing is left.
@@ -168,13 +170,13 @@ func (d *Draft) repeatsOlder(r *batch.Record, original remembered) bool {
 }
 
 // judge checks a record's conditions.
-func (s *State) judge(r *batch.Record) batch.Verdict {
+func (s *State) judge(r *batch.Record, inherited Inherited) batch.Verdict {
 	switch {
 	case !s.inGeneration(r):
 		return batch.Fenced
 	case r.EndsGeneration:
 		return batch.Landed
-	case r.Fence < s.Fence:
+	case r.Fence < s.Fence, inherited.shutsOut(s, r.Fence):
 		return batch.Fenced
 	case r.Fence > s.Fence && r.MayNotRaise:
 		return batch.Forbidden

@@ -30,7 +30,7 @@ func TestALostEndShutsOutEveryLeaderAndNoPlainWriter(t *testing.T) {
 		"an append that names no generation":     {batch.Record{}, batch.Landed},
 		"a leader that has checked the tail now": {batch.Record{Fence: 1, Generation: resumed + 1, HasGeneration: true}, batch.Landed},
 	} {
-		require.Equal(t, c.want, table.judge(&c.record), who)
+		require.Equal(t, c.want, table.judge(&c.record, Inherited{}), who)
 	}
 }
 

@@ -111,7 +111,8 @@ func (s *Sequencer) advanceTailChecks() {
 func (s *Sequencer) answerTailChecks(checks []func(*Tail, error), err error) {
 	var tail *Tail
 	if err == nil {
-		tail = &Tail{s.commitPoint, s.committed.Fence, s.committed.Generation, s.committed.Age, cmp.Or(s.log.Chain.Policy.DedupWindow, s.host.limits.Window), s.Copy()}
+		fence := dedup.Inherited(s.log.Chain.FenceInForce()).Shown(s.committed.Generation, s.committed.Fence)
+		tail = &Tail{s.commitPoint, fence, s.committed.Generation, s.committed.Age, cmp.Or(s.log.Chain.Policy.DedupWindow, s.host.limits.Window), s.Copy()}
 	}
 	for _, reply := range checks {
 		reply(tail, err)

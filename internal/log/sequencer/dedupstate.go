@@ -278,7 +278,9 @@ func fromCheckpoint(t *loop.Task, log *virtuallog.Log, limits dedup.Limits) (*de
 			return newDedupState(table, virtuallog.ReadPosition{Segment: s.Number}), nil
 		}
 	}
-	return newDedupState(dedup.NewTable(limits), virtuallog.ReadPosition{Segment: c.First}), nil
+	table := dedup.NewTable(limits)
+	table.Generation = c.FenceInForce().Generation
+	return newDedupState(table, virtuallog.ReadPosition{Segment: c.First}), nil
 }
 
 // readCheckpoint returns the table as of the start of a sealed segment, among whose first batches its parts are. It is nil if one may be lost.

@@ -79,6 +79,7 @@ func (s *Sequencer) wake() {
 // startDraft has the sequencer decide from where its table ends.
 func (s *Sequencer) startDraft() {
 	s.draft = dedup.NewDraft(s.dedupState.table)
+	s.draft.Inherited = dedup.Inherited(s.log.Chain.FenceInForce())
 	s.draft.OnFull = func() { s.TableFull = s.host.Now() }
 	s.dedupState.draft = s.draft
 }

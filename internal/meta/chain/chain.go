@@ -34,6 +34,8 @@ type Head struct {
 	Deletions []uint64 `json:"deletions,omitempty"`
 	// Forerunners are the IDs of the last few logs with its name that were deleted. They tell a restore that this one has taken the name rightly.
 	Forerunners []uint64 `json:"forerunners,omitempty"`
+	// InheritedFence is what those logs have left to this one. See inherited.go.
+	InheritedFence InheritedFence `json:"inherited_fence,omitzero"`
 	// First is the number of the first segment. Those before it were trimmed away.
 	First  uint64 `json:"first"`
 	Layout Layout `json:"layout"`

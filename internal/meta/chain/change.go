@@ -87,8 +87,8 @@ func remember(id uint64, ids []uint64) []uint64 {
 func (c *Chain) KnowsAllSuperseded() bool { return len(c.Superseded) < rememberedRequests }
 
 // Tombstone is the head that a request to delete the log leaves in its place.
-func (c *Chain) Tombstone(request uint64) Head {
-	return Head{Deletions: remember(request, c.Deletions), Forerunners: remember(c.ID, c.Forerunners)}
+func (c *Chain) Tombstone(request uint64, fence InheritedFence) Head {
+	return Head{Deletions: remember(request, c.Deletions), Forerunners: remember(c.ID, c.Forerunners), InheritedFence: fence}
 }
 
 // KnowsRequest reports whether a swap request is waiting, was fulfilled, or gave way.

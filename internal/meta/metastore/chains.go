@@ -58,7 +58,10 @@ func (s *Store) Update(t *loop.Task, name string, id uint64, edit func(*chain.Ch
 }
 
 // A tombstone is what a deleted log leaves to the next with its name. See [chain.Head].
-type tombstone struct{ deletions, forerunners []uint64 }
+type tombstone struct {
+	deletions, forerunners []uint64
+	fence                  chain.InheritedFence
+}
 
 // Create makes a log, unless the name is taken, and returns whichever log has the
 // name. That may be none: a change that won unheard, and whose log has since been
@@ -71,19 +74,20 @@ func (s *Store) Create(t *loop.Task, name string, change *chain.Change) (*chain.
 		}
 		successor := *change
 		successor.Head.Deletions, successor.Head.Forerunners = s.tombstones[name].deletions, s.tombstones[name].forerunners
+		successor.Head.InheritedFence = s.tombstones[name].fence
 		return s.encodeChange(name, new(chain.Chain), &successor)
 	})
 }
 
 // Delete replaces a chain with a tombstone, provided that its open segment and its successor
 // are still the ones with those IDs. It returns whatever chain has the name afterwards.
-func (s *Store) Delete(t *loop.Task, name string, open, successor, request uint64) (*chain.Chain, error) {
+func (s *Store) Delete(t *loop.Task, name string, open, successor, request uint64, fence chain.InheritedFence) (*chain.Chain, error) {
 	return s.update(t, name, func(c *chain.Chain) (*Txn, error) {
 		if c == nil || c.Open().ID != open || c.SuccessorID() != successor {
 			return nil, nil
 		}
 		txn := &Txn{Then: []Pair{
-			{Key: headKey(name), Value: encode(c.Tombstone(request))},
+			{Key: headKey(name), Value: encode(c.Tombstone(request, fence))},
 			{Key: fmt.Sprintf("%s%016x", deadLogPrefix, c.ID), Value: encode(segmentPrefix(name, c.Head))},
 		}}
 		if c.Successor != nil {
@@ -244,7 +248,7 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 
 	if change.Head.ID == 0 {
 		s.show(name, nil)
-		s.tombstones[name] = tombstone{change.Head.Deletions, change.Head.Forerunners}
+		s.tombstones[name] = tombstone{change.Head.Deletions, change.Head.Forerunners, change.Head.InheritedFence}
 	} else {
 		next, err := s.stored(name).Apply(name, int64(pairs[i].Revision), &change)
 		if err != nil {

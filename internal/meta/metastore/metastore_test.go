@@ -137,7 +137,7 @@ func TestACreationThatWonUnheardDoesNotBringADeletedLogBack(t *testing.T) {
 			s.store.Apply(txn)
 			s.Go(func(t *loop.Task) {
 				s.must(s.b.Refresh(t, "brief"))
-				s.must(s.b.Delete(t, "brief", 7, 0, 1))
+				s.must(s.b.Delete(t, "brief", 7, 0, 1, chain.InheritedFence{}))
 			})
 		}
 		if c := s.create(s.a, "brief", 7); c != nil {
@@ -153,10 +153,10 @@ func TestALogIsNotConfusedWithAnEarlierOneOfItsName(t *testing.T) {
 		for id := range uint64(70) {
 			s.extend(s.a, 2+id)
 		}
-		if c, err := s.a.Delete(s.Task, "log", 1, 0, 1); c == nil || err != nil {
+		if c, err := s.a.Delete(s.Task, "log", 1, 0, 1, chain.InheritedFence{}); c == nil || err != nil {
 			t.Fatalf("a deleter that had sealed only an old segment got %v, %v", c, err)
 		}
-		s.must(s.a.Delete(s.Task, "log", 71, 0, 1))
+		s.must(s.a.Delete(s.Task, "log", 71, 0, 1, chain.InheritedFence{}))
 		s.create(s.a, "log", 100)
 		_, err := s.b.Update(s.Task, "log", 1, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(5), nil })
 		if !errors.Is(err, metastore.NoSuchLog("log")) {

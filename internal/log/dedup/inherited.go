@@ -1,0 +1,51 @@
+package dedup
+
+import (
+	"math"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+// Inherited is how far the leaders of the deleted logs of a log's name have taken the fence. The log
+// refuses their fences, though its own is still zero. The table does not hold it, since a replay
+// takes each verdict from the log.
+type Inherited struct{ Generation, Fence uint64 }
+
+// shutsOut reports whether a fence may be that of a deleted log's leader.
+func (i Inherited) shutsOut(s *State, fence uint64) bool {
+	return s.Generation == i.Generation && fence != 0 && fence <= i.Fence
+}
+
+// Shown is the fence that clients are told, given the log's own. Until the log has had a leader, that
+// is the lowest which it accepts, so that a candidate can use it and go on from there as in any log.
+func (i Inherited) Shown(generation, fence uint64) uint64 {
+	if fence == 0 && generation == i.Generation && i.Fence != 0 {
+		return i.Fence + 1
+	}
+	return fence
+}
+
+// show puts the fence that clients are told into an answer that has the log's own.
+func (i Inherited) show(s *State, a Answer) Answer {
+	if a.Code == api.Error_FENCED {
+		a.Value = i.Shown(s.Generation, a.Value)
+	}
+	return a
+}
+
+// After returns what the next log of the name inherits from one that ended with a generation and a fence.
+func (i Inherited) After(generation, fence uint64) Inherited {
+	switch {
+	case WithoutResets(generation) != 0, fence == math.MaxUint64:
+		// The next log must not begin in the generation of a lost end, or its own would not raise that.
+		return i.AfterUnknown(generation)
+	case generation == i.Generation:
+		return Inherited{generation, max(fence, i.Fence)}
+	}
+	return Inherited{generation, fence}
+}
+
+// AfterUnknown is [Inherited.After] for a log whose last fence is not known. The next log begins as after a reset.
+func (i Inherited) AfterUnknown(generation uint64) Inherited {
+	return Inherited{Generation: max(i.Generation, generation%resetRange) + 1}
+}
