@@ -1748,7 +1748,9 @@ func (x *NodeStatus) GetSequencedLogs() uint64 {
 type ConfirmUpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It gives the caller's word that no node will have to go back. See Error.UNCONFIRMED.
-	Confirmed     bool `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The logs that are to keep the fast commit rule. Before the version rises, all others are swapped to the default.
+	KeepFast      []string `protobuf:"bytes,2,rep,name=keep_fast,json=keepFast,proto3" json:"keep_fast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1788,6 +1790,13 @@ func (x *ConfirmUpgradeRequest) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
+}
+
+func (x *ConfirmUpgradeRequest) GetKeepFast() []string {
+	if x != nil {
+		return x.KeepFast
+	}
+	return nil
 }
 
 type ConfirmUpgradeResponse struct {
@@ -4328,9 +4337,10 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\x12?\n" +
 	"\rdrained_until\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\fdrainedUntil\x12%\n" +
-	"\x0esequenced_logs\x18\x1e \x01(\x04R\rsequencedLogs\"5\n" +
+	"\x0esequenced_logs\x18\x1e \x01(\x04R\rsequencedLogs\"R\n" +
 	"\x15ConfirmUpgradeRequest\x12\x1c\n" +
-	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\"A\n" +
+	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x12\x1b\n" +
+	"\tkeep_fast\x18\x02 \x03(\tR\bkeepFast\"A\n" +
 	"\x16ConfirmUpgradeResponse\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"E\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +

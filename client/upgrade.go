@@ -8,9 +8,15 @@ import (
 
 // ConfirmUpgrade raises the cluster version once every node has been upgraded, and returns it.
 // It must be [Confirmed] unless there is nothing to do, since no node can go back to an older build afterwards.
+// Every log that has the commit rule [api.CommitFast] is first swapped to the default.
 func (c *Client) ConfirmUpgrade(ctx context.Context, options ...ChangeOption) (uint32, error) {
+	return c.ConfirmUpgradeKeepingFast(ctx, nil, options...)
+}
+
+// ConfirmUpgradeKeepingFast is [Client.ConfirmUpgrade], but leaves some logs on their commit rule.
+func (c *Client) ConfirmUpgradeKeepingFast(ctx context.Context, logs []string, options ...ChangeOption) (uint32, error) {
 	response, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.ConfirmUpgradeResponse, error) {
-		return api.NewAdminClient(to).ConfirmUpgrade(ctx, &api.ConfirmUpgradeRequest{Confirmed: confirmed(options)})
+		return api.NewAdminClient(to).ConfirmUpgrade(ctx, &api.ConfirmUpgradeRequest{Confirmed: confirmed(options), KeepFast: logs})
 	})
 	return response.GetClusterVersion(), err
 }

@@ -321,6 +321,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`log backup --follow` moves its cursor past a part that is not durable](bugs/listed-is-not-durable.md) | Found by a model testing backups, a loss | Fixed |
 | [`accept-loss` says that positions are lost, and the log then finds its end](bugs/loss-that-is-not-made.md) | Found by a tester, a wrong answer | Fixed |
 | [`accept-loss` does not say that an archive is only out of reach](bugs/dry-run-hides-unreachable-archive.md) | Found by a tester, a wrong answer | Fixed |
+| [An upgraded log keeps the fast commit rule](bugs/upgraded-log-keeps-fast.md) | Found in a review, a loss | Fixed |
 | [A lost or trimmed position hides a fork](bugs/gap-hides-fork.md) | Found by a tester, a wrong answer | Fixed |
 | [A trimmed copy tells a reader of its source of a fork that never was](bugs/trimmed-copy-says-forked.md) | Found by a model testing standbys, a wrong answer | Fixed |
 | [0.2.0 serves wrong entries from a newer archive](bugs/old-build-misreads-archive.md) | Found by a model testing a fix, a wrong answer | Fixed |

@@ -108,6 +108,7 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 		s.Balancing = append(s.Balancing, h.Balancing...)
 	}
 	e.describeUpgrade(s)
+	e.describeFastLogs(s)
 	e.describeDrains(s)
 	e.describeQuotas(t, s)
 	e.describeCopies(t, s)

@@ -229,6 +229,9 @@ var (
 	ReadFailing = kind("READ_FAILING", Symptom, Log,
 		"%[2]s cannot read log %[1]q at position %[3]d (%[4]v)",
 		"bring back the nodes that hold it, or mend its archive")
+	FastRule = kind("FAST_COMMIT", Risk, Log,
+		"log %[1]q has the fast commit rule, so it can lose entries if two disks lose their last writes together",
+		"unless you accept that, run 'switchyard swap %[1]s --commit witnessed'", storeDown)
 	PinRetired = kind("PIN_UNMET", Risk, Log,
 		"log %[1]q is pinned to %[2]s, which takes no segments any more",
 		"choose other nodes with 'switchyard swap %[1]s --nodes NODES --pin'", storeDown)
