@@ -18,7 +18,10 @@ func newVouchCommand() *cobra.Command {
 When the one that could is gone, 'switchyard status' says so, and you can vouch instead.
 
 Do so only if the data directory is as the node left it: not put back from a snapshot or a
-backup. If it is older, acknowledged entries may be lost and their positions reused.`,
+backup. If it is older, acknowledged entries may be lost and their positions reused.
+
+If the node has a new address, you also give your word that its old machine is off, and stays off.
+If that machine still runs, the two may acknowledge different entries at one position.`,
 		Example: `  switchyard node vouch n1`,
 		Args:    takes("NAME"),
 	}

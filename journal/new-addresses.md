@@ -2,7 +2,7 @@
 
 - **Question.** How does a cluster come back when every machine has another address?
 - **Answer.** A member belongs to its node's name. The nodes find each other through `--join`, call each member where its node is now, and then record that through Raft.
-- **Status.** It stands.
+- **Status.** It stands, but a member now keeps its vote across a move only on an operator's word, since [its old machine may still run](bugs/replaced-machine-still-runs.md).
 - **Commits.** `4914d36`.
 
 A member's address is in its cluster's Raft log, and a node's is in the metadata store. Changing either takes a majority, which takes addresses that work. A node did not even recognise
@@ -21,5 +21,5 @@ need no versions, and one address in `--join` is enough. The word holds until th
 Two things in etcd needed care, both found by reading it. It refuses an address that another member has, so machines that trade addresses would wait for each other for ever; one of them first gets an address that leads nowhere. And
 an update forgets that a member is a learner, so learners are not updated.
 
-A single node that moves now keeps its memberships, where it used to be given new ones. The simulator has no addresses, and `verify` does not change them: the check is
+The simulator has no addresses, and `verify` does not change them: the check is
 `TestAClusterComesBackAtOtherAddresses`, and the runbook itself, which runs with TLS.

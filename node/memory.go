@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/loglets/etcdcluster"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
@@ -45,6 +46,9 @@ type memory struct {
 	Address string `json:"address,omitempty"`
 	// FormerAddresses are those from which it has taken the node's name, latest first.
 	FormerAddresses []string `json:"former_addresses,omitempty"`
+	// RanAt is the address of its last start, and Moves are its last moves, unless an operator has vouched since. See moves.go.
+	RanAt string       `json:"ran_at,omitempty"`
+	Moves []vouch.Move `json:"moves,omitempty"`
 	charter
 	Members members.State `json:"members,omitzero"`
 	// Served is the cluster that the directory was of before its last restore, and that one's ancestors. A restore

@@ -7,8 +7,8 @@ import (
 )
 
 // A machine is suspended or cut off, and its node is started elsewhere on a copy of its disk. If the old process returns, it makes none of
-// the checks in namesake.go, and it has the same votes as its replacement. So a peer that has heard the replacement takes nothing from it.
-// The members of etcd do their part by hearing each other only from the addresses that this node believes.
+// the checks in namesake.go, and it would take back the node's name. So a peer that has heard the replacement takes nothing from it.
+// A peer that has not may still work with it, which moves.go makes safe.
 
 // superseded reports whether a node's info is from a process that has registered, and whose disk lacks work which this node has heard of.
 func (r *incarnation) superseded(other nodeInfo) bool {

@@ -36,6 +36,8 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 			return r.engine.Witnesses()
 		},
 		Moved:       r.hasMoved(),
+		Address:     r.config.Advertise,
+		Moves:       self.Moves,
 		ByHand:      r.vouchedBefore,
 		Informed:    r.engine.Store.Loaded,
 		SealExposed: func() []uint64 { return r.replica.SealOwn(r.engine.ExposedCopies()) },
@@ -57,6 +59,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 		}
 		r.config.Logger.Error(r.rivalry().String())
 	})
+	r.loop.Go(r.forgetMoves)
 	r.witness.TrackChanges(vouch.SegmentsPart, store.ChangedExtents)
 	store.BeforeRemove(func(t *loop.Task) { _ = r.witness.Flush(t) }) // A full disk is freed only by deleting.
 	r.witness.Track(memoryFile, r.dataDir.extents)

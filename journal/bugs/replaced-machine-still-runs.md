@@ -1,17 +1,24 @@
 # A replaced machine that still runs makes a second majority
 
-Found by a model testing the core, a loss. **Partly fixed.**
+Found by a model testing the core, a loss. **Fixed.**
 
 - **How it showed.** A machine was suspended or cut off, and its node was started at another address on a copy of its disk. Later the old process came back beside a node that was cut off from the rest.
-  Both etcd clusters split. Tail checks were wrong in 19 runs of 20, and in 2 of 13 a log on `etcd` acknowledged different entries at the same positions. Nodes crashed, and the store stayed without a majority.
-- **Cause.** The copy has the same Raft member IDs, and a member took their messages from any process. Only a machine that boots [checks its name](replaced-machine-returns.md). The cut-off node even took the old process's word for its address.
-- **Fix.** A member of either cluster hears another only from the address at which it would call it. And a node [checks a peer that calls from another address](../../node/superseded.go) than the one that it has saved.
-  It refuses a process that has registered and whose disk lacks a count which this node has heard. Both the address and the count outlast a restart.
-- **Fix for `quorum` and `striped`.** A sequencer that was cut off together with the old machine answered with stale tails. The witnesses had vouched for the copy, which then sealed the segment, while the old machine still said that it was unsealed.
-  Each node that answers a tail check now says which boots of the replicas' disks it has heard of, and a replica with a later boot does not count. Where there are witnesses, three nodes must answer.
-- **Cost.** A tail check waits for a third node, so two nodes of five answer no tail checks or reads. `metadata backup --store-lost` and `accept-loss` still need only the two, since their operator keeps the rest off.
-  A request to a moved node's HTTP port for each connection, until the move is saved. A moved member is not heard until its peers follow the move.
-- **Still open, for lack of time.** A peer that has not heard of the replacement, or runs 0.2.0, still takes the old process for the node. By reading, so does any peer if the replacement has the same address.
-  Raft can then split as before: two replaced machines of five, and a peer that had missed both moves, said that a log did not exist.
-  Try a new membership after each move.
-- **Tests.** `TestAReplacedMachineThatWakesMakesNoSecondMajority`, in `test/e2e`, and `TestAMachineThatHasBeenReplacedConfirmsNoCheck`, in `internal/loglets/quorum`. `TestAReplacedMachineConfirmsNoStaleTailToAPeerThatMissedTheMove` has the stale tail. The marked one is `TestTwoReplacedMachinesMakeNoMajorityWithAPeerThatMissedTheMoves`.
+  Both etcd clusters split. Tail checks were wrong in 19 runs of 20, and in 2 of 13 a log on `etcd` acknowledged different entries at the same positions.
+  After the first fixes, a review by a model cut three nodes of five off, and started two of them elsewhere. In 4 runs of 4, both sides acknowledged position 1 of a log with default settings.
+- **Cause.** A move was taken for a restart. A restart ends the old process, and a move does not. The copy had its original's Raft member IDs, and sealed segments in its original's name. Two copies vouched for each other.
+- **Fix.** A directory [notes a move](../../node/moves.go) before it says anything, and no longer speaks for the old machine.
+  Its members of the store and of the `etcd` protocol ask a majority of the others for new memberships, so no member ID ever has two processes.
+  Its open copies help to seal a segment only once all witnesses but one have [shut the old machine out](../../internal/cluster/vouch/moves.go): they save the new boot, and keep no more counts of the old.
+  A witness counts only at the address that the moved disk had on record for it, so two nodes that move together cannot vouch for each other. `node vouch` overrides both rules, and the member then keeps its vote.
+- **Tail checks.** Each node that answers one says which boots of the replicas' disks it has heard of, and a replica with a later boot does not count. Where there are witnesses, three nodes must answer.
+- **Cost.** A moved member copies its database again. Moving a majority needs an operator, and so do [a few rarer cases](../../docs/guarantees.md#what-still-needs-an-operator). Two nodes of five answer no tail checks.
+- **No fix.** Two running copies under one address look like a restart. The guarantees state that assumption.
+- **Tests.** `twins_test.go` and `woken_machine_test.go` in `test/e2e`, `moves_test.go` in `internal/cluster/vouch`, and `TestAMachineThatHasBeenReplacedConfirmsNoCheck` in `internal/loglets/quorum`.
+
+| Option | Verdict |
+|---|---|
+| A peer refuses a process whose disk lacks a count that it has heard | The first fix. It does nothing on the side that never hears the copy. It [stays](../../node/superseded.go), to keep the old machine from taking its name back |
+| A Raft member hears another only from the address that it believes | Part of the first fix, with the same gap. Removed, since a member ID now has one process |
+| A moved directory always joins as an empty one | A review's proposal. A renumbered cluster would have no voters, and would need a restore |
+| Two nodes cannot vouch for each other until the store records their moves | A second review's sketch, which stopped two and three copies. By reading, it leaves two gaps. On seven nodes or with an operator's etcd, the store records both moves at once. And after moves in turn, a peer that missed them can still lead the old members |
+| **Judge by the addresses on the copied disk, and take a new membership** | The copied disk shows what the old machine knows, whatever the store has recorded since |

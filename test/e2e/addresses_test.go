@@ -38,6 +38,17 @@ func TestAClusterComesBackAtOtherAddresses(t *testing.T) {
 		c.awaitAllHealthy(t)
 	}
 
+	// No node can tell that the old machines are off, so each asks for the operator's word.
+	vouchForAll := func() {
+		t.Helper()
+		for _, p := range nodes {
+			awaitProblem(t, at(t, p), "switchyard node vouch "+p.Name)
+		}
+		for _, p := range nodes {
+			require.NoError(t, at(t, p).VouchNode(bounded(t), p.Name))
+		}
+	}
+
 	// At first the operator gives only the old addresses, and is told what is missing.
 	c.Kill()
 	first, old := localtest.Ports(t), c.Endpoints()
@@ -54,6 +65,7 @@ func TestAClusterComesBackAtOtherAddresses(t *testing.T) {
 		findThrough(p, nodes[0].Endpoint)
 		require.NoError(t, p.Start())
 	}
+	vouchForAll()
 	requireService("at new addresses")
 
 	// Each machine gets the address that the next one had.
@@ -62,6 +74,7 @@ func TestAClusterComesBackAtOtherAddresses(t *testing.T) {
 		p.MoveTo(first + 10*((i+1)%len(nodes)))
 		require.NoError(t, p.Start())
 	}
+	vouchForAll()
 	requireService("at each other's addresses")
 
 	// A new member is told of the others by etcd itself, so the memberships must have the right addresses by now.

@@ -2,9 +2,8 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/netip"
 	"os"
 	"slices"
 	"syscall"
@@ -13,10 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/harness/partition"
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/members"
 )
 
 // twinOf returns a machine, not yet started, that has a copy of a frozen node's directory. The network knows it by a name of its own.
@@ -30,6 +30,16 @@ func (c *cuttable) twinOf(t *testing.T, p *localcluster.Process) *localcluster.P
 	require.NoError(t, os.CopyFS(twin.Dir, os.DirFS(p.Dir)))
 	t.Cleanup(twin.Kill)
 	return twin
+}
+
+// awaitVote waits until a node that has moved is a voter of the metadata store again.
+func awaitVote(t *testing.T, p *localcluster.Process) {
+	await(t, p.Name+" votes", func() bool {
+		var memory struct{ Members members.State }
+		require.NoError(t, json.Unmarshal(must(os.ReadFile(p.Dir+"/node.json"))(t), &memory))
+		s := memory.Members
+		return !s.Moved && slices.ContainsFunc(s.Memberships, func(m etcd.Membership) bool { return m.ID == s.Own && !m.Learner })
+	})
 }
 
 func advertised(p *localcluster.Process) string {
@@ -51,11 +61,7 @@ func TestAReplacedMachineThatWakesMakesNoSecondMajority(t *testing.T) {
 	c.revive(t, twin)
 	awaitComplaint(t, twin, "msg=ready")
 	await(t, "n1 has saved the move", func() bool { return fileHas(n1.Dir+"/node.json", `"n3": "`+advertised(twin)) && refutes(t, n1, old) })
-	await(t, "the twin's member, which first compares its log with n1's, takes part", func() bool {
-		first := netip.MustParseAddrPort(twin.Endpoint)
-		response, err := (&http.Client{Timeout: undecided}).Get(fmt.Sprintf("http://%s:%d/health", first.Addr(), first.Port()+4))
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	})
+	awaitVote(t, twin)
 
 	c.separate(c.Nodes()[:1], n2, twin)
 	require.NoError(t, at(t, n2).CreateLog(bounded(t), "orders", nil))
@@ -96,9 +102,6 @@ func TestAReplacedMachineConfirmsNoStaleTailToAPeerThatMissedTheMove(t *testing.
 // n1 misses two moves, so it takes both old machines for their nodes.
 func TestTwoReplacedMachinesMakeNoMajorityWithAPeerThatMissedTheMoves(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "replaced-machine-still-runs") {
-		return
-	}
 	c := startCuttable(t, 5)
 	c.awaitMembers(t, "n1", "n2", "n3", "n4", "n5")
 	n1, n2, n3, n4 := c.Node("n1"), c.Node("n2"), c.Node("n3"), c.Node("n4")
@@ -110,6 +113,7 @@ func TestTwoReplacedMachinesMakeNoMajorityWithAPeerThatMissedTheMoves(t *testing
 		c.separate([]*localcluster.Process{n1, n3, old}, n2, c.Node("n5"), twin, &localcluster.Process{Name: "n3-twin"})
 		c.revive(t, twin)
 		awaitComplaint(t, twin, "msg=ready")
+		awaitVote(t, twin)
 	}
 	require.NoError(t, at(t, n2).CreateLog(bounded(t), "orders", nil))
 

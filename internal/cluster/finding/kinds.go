@@ -115,6 +115,9 @@ var (
 	DiskUnverified = kind("DISK_UNVERIFIED", Fault, Node,
 		heldBack,
 		"start the nodes that are down; if they are gone, and if you know that its disk is not an older copy: switchyard node vouch %[1]s")
+	MoveUnconfirmed = kind("DISK_UNVERIFIED", Fault, Node,
+		heldBack,
+		"start the nodes that are down; if most have moved, power off the old machine for good, and then: switchyard node vouch %[1]s")
 	WitnessesChanging = kind("WITNESSES_MISSING", Symptom, Node,
 		"%[1]s is still changing the nodes that keep its count",
 		"wait for that, and bring back any node that is down")

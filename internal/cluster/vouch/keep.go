@@ -51,6 +51,10 @@ func (w *Witness) keep(from string, request *keepRequest, reply func(*receipt, e
 		return
 	}
 	w.state.absorb(from, map[string]reports{from: {request.Counter}})
+	if w.state.outlived(from, request.Counter) { // See moves.go.
+		reply(nil, errReplaced)
+		return
+	}
 	if len(w.owed) == maxOwed {
 		reply(nil, errors.New("the disk's counter has stalled"))
 		return

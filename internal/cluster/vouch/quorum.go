@@ -119,7 +119,7 @@ func (l *State) prove() {
 	for _, incarnation := range slices.Sorted(maps.Keys(l.unproven)) {
 		absent := 0
 		for name, disk := range l.unproven[incarnation] {
-			if !l.answered(name) || l.peers[name].disk != disk {
+			if !l.answered(name) || l.peers[name].disk != disk || l.mayStillServe(name, incarnation) {
 				absent++
 			}
 		}

@@ -78,6 +78,8 @@ type peer struct {
 	rival           bool   // set if it has answered as one, which does not count
 	heard           int    // the tick of its last answer
 	disk            uint64 // [Message.Disk] of that answer
+	// shutOut is its word that it no longer serves this disk's old machines: see moves.go.
+	shutOut *shutOut
 }
 
 // A State is one incarnation's evidence, about its own disk and as a witness of the
@@ -99,6 +101,8 @@ type State struct {
 	// floor is below the count of the next record, and moved is [Config.Moved]. See idle.go.
 	floor uint64
 	moved bool
+	// moves is [Config.Moves].
+	moves []Move
 
 	quorum
 	acquaintance

@@ -54,11 +54,12 @@ func (l *State) Vouched(incarnation, copyID uint64) bool {
 
 // Unrefuted reports whether the disk has stood up to the counts that a group, and any other node in reach, heard
 // from an earlier incarnation. A replica that is a majority by itself has no group, so every node must answer.
+// No group can tell that an incarnation has ended if the disk moved during it: see moves.go.
 func (l *State) Unrefuted(incarnation uint64, g Group) bool {
 	if g.Majority == 1 {
 		g.Members = l.nodes
 	}
-	return l.mayHaveRun(incarnation) && l.Verdict(g).Vouched
+	return l.mayHaveRun(incarnation) && l.Verdict(g).Vouched && (l.byHand || l.left(incarnation) == nil)
 }
 
 // VouchByHand takes an operator's word for the disk, in every group, for this incarnation.

@@ -33,6 +33,9 @@ type Config struct {
 	Restore uint64
 	// Moved is set if the directory has taken its node's name from another address: see idle.go.
 	Moved bool
+	// Address is the node's, and Moves are those of its disk for which no operator has vouched.
+	Address string
+	Moves   []Move
 	// Found is the last that Save was given in an earlier incarnation, if anything.
 	Found []byte
 	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
@@ -123,7 +126,7 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 		}
 		w.state.BeginIdle()
 	}
-	w.state.moved = config.Moved
+	w.state.moved, w.state.moves = config.Moved, config.Moves
 	w.keepFound()
 	w.state.Restored(config.Restore)
 	if config.ByHand {
@@ -139,7 +142,11 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 	askMethod.Handle(e, w.answer)
 	keepMethod.Handle(e, w.keep)
 	handMethod.Handle(e, w.takeWord)
+	movedMethod.Serve(e, w.shutOut)
 	e.Go(w.count)
+	if len(config.Moves) > 0 {
+		e.Go(w.shutOutOldMachines)
+	}
 	return w, nil
 }
 

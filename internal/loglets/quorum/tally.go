@@ -125,7 +125,7 @@ func (reports tally) explain(members []loglet.Member) error {
 			reasons = append(reasons, node+" has lost data")
 		case wordHelps && (r.Assurance == Unsure || r.Assurance == Unrefuted):
 			reasons = append(reasons, fmt.Sprintf(
-				"%s has restarted and nobody can vouch for its disk (if you can: switchyard node vouch %[1]s)", node))
+				"%s has restarted or moved, and nobody can vouch for its disk (if you can, and no old machine runs on a copy: switchyard node vouch %[1]s)", node))
 		}
 	}
 	if !wordHelps && !slices.Contains(reports, nil) {

@@ -34,7 +34,7 @@ func (m *Member) listen() error {
 		return err
 	}
 	m.peers = &http.Server{
-		Handler:           m.fromKnownAddresses(etcdhttp.NewPeerHandler(m.server.Logger(), m.server)),
+		Handler:           etcdhttp.NewPeerHandler(m.server.Logger(), m.server),
 		ReadHeaderTimeout: time.Minute,
 		ErrorLog:          slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug),
 	}

@@ -2,10 +2,7 @@ package embedded
 
 import (
 	"context"
-	"net/http"
-	"strings"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
@@ -43,20 +40,4 @@ func (m *Member) peerURL(member *membership.Member) string {
 		return etcd.SchemeOf(m.config.Identity != nil) + "://" + (*peers)[uint64(member.ID)]
 	}
 	return member.PeerURLs[0]
-}
-
-// fromKnownAddresses hears each member only from the address at which this one would call it. A machine that has been
-// replaced by a copy of its disk may still run, and Raft would count it and its replacement in different majorities.
-func (m *Member) fromKnownAddresses(next http.Handler) http.Handler {
-	host := func(url string) string { _, after, _ := strings.Cut(url, "://"); return after }
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		id, _ := types.IDFromString(r.Header.Get("X-Server-From"))
-		if from := r.Header.Get("X-PeerURLs"); from != "" {
-			if member := m.server.Cluster().Member(id); member != nil && host(from) != host(m.peerURL(member)) {
-				http.Error(w, "that member is at another address", http.StatusServiceUnavailable) // A 403 or 410 would tell it that it was removed.
-				return
-			}
-		}
-		next.ServeHTTP(w, r)
-	})
 }

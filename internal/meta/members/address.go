@@ -16,6 +16,13 @@ import (
 // addresses that work. When every machine returns with a new one, neither can come first. So a member
 // belongs to its node's name, and is called wherever that node is now. The leader then brings the
 // log up to date. No vote is added, removed or forced, so nothing that was committed can be lost.
+//
+// That is safe only if the old machines are off, since Raft would count a member and its copy in
+// different majorities. So a member that has moved keeps its vote only on an operator's word.
+// Until then it asks a majority of the others for a new membership, as an empty disk does.
+
+// hasMoved is why such a member is held back.
+const hasMoved = "its data comes from another address, where the old machine may still run, and no majority of the others has replaced it"
 
 // where returns the peer port at which a membership's member is to be found.
 func (h *Host) where(s etcd.Membership) string {

@@ -48,6 +48,8 @@ type State struct {
 	Own uint64 `json:"own,omitempty"`
 	// Renewed is set from when the data directory is found to be an older copy, in whole or in part, until a member starts in it.
 	Renewed bool `json:"renewed,omitempty"`
+	// Moved is set if the membership's data came from another address, where its member may still run: see address.go.
+	Moved bool `json:"moved,omitempty"`
 	// Changing is the last membership that was about to be promoted or removed, as it was before: see partners.go.
 	Changing etcd.Membership `json:"changing,omitzero"`
 	// Fence is a term that the member must start in, at the least: see floor.go.
@@ -209,6 +211,8 @@ func (h *Host) Problems() []finding.Finding {
 	switch {
 	case len(h.Damaged()) > 0:
 		return finding.MemberDamaged.Only(node, member, h.scrubber.Damage)
+	case h.held == hasMoved:
+		return finding.MoveUnconfirmed.Only(node, member, h.held)
 	case h.held != "" && h.held != h.unvouched:
 		return finding.MemberHeld.Only(node, member, h.held)
 	case h.held != "" || h.doubt != "":
@@ -223,6 +227,8 @@ func (h *Host) Waits() string {
 	case h == nil:
 	case h.member == nil && h.Peers.Get(h.Witness.Name).DiskState == health.DiskFull:
 		return finding.DiskFull.With(h.Witness.Name).String()
+	case h.held == hasMoved:
+		return finding.MoveUnconfirmed.With(h.Witness.Name, h.Kind.Member, h.held).String()
 	case h.held != "" && h.held == h.unvouched || h.doubt != "":
 		return finding.DiskUnverified.With(h.Witness.Name, h.Kind.Member, "it has restarted, and too few nodes can vouch for its disk").String()
 	}

@@ -65,6 +65,13 @@ func (h *Host) owns(s etcd.Membership) bool {
 func (h *Host) resume(t *loop.Task) {
 	began, said := t.Now(), false
 	for h.Witness.Rival() == "" && (h.State.Founding || h.owns(h.membership(h.State.Memberships))) {
+		if h.State.Moved && !h.Witness.ByHand() {
+			if h.held, h.unvouched = hasMoved, hasMoved; h.giveUp(t) {
+				return
+			}
+			h.Witness.Changed.WaitFor(t, reviewEvery)
+			continue
+		}
 		verdict := h.verdict()
 		if verdict.Vouched {
 			verdict = h.verdictOnAFifth(t)
@@ -132,7 +139,7 @@ func (h *Host) rejoin(t *loop.Task) {
 }
 
 func (h *Host) discard(t *loop.Task) error {
-	h.State.Own, h.State.Founding, h.failure = 0, false, nil
+	h.State.Own, h.State.Founding, h.State.Moved, h.failure = 0, false, false, nil
 	h.trust()
 	if err := h.save(t); err != nil {
 		return err
@@ -171,7 +178,7 @@ func (h *Host) start(t *loop.Task, config embedded.MemberConfig) {
 	h.applyFloor()
 	h.scrubber.wanted.Broadcast()
 	h.route()
-	h.State.Founding, h.State.Renewed, h.State.Own = false, false, member.ID()
+	h.State.Founding, h.State.Renewed, h.State.Moved, h.State.Own = false, false, false, member.ID()
 	if err := h.save(t); err != nil {
 		h.stop(t, err)
 	}

@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+)
+
+// A site with a majority is cut off, and some of its machines are started elsewhere on copies of their disks.
+// The copies and the nodes outside the site are a majority too. Only the old machines may serve.
+func TestCopiesOfMachinesThatStillRunServeNothing(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		nodes        int
+		site, copied []string
+	}{
+		{3, []string{"n1", "n3"}, []string{"n1", "n3"}},
+		{5, []string{"n1", "n3", "n4"}, []string{"n3", "n4"}},
+		{5, []string{"n1", "n3", "n4"}, []string{"n1", "n3", "n4"}},
+	} {
+		t.Run(fmt.Sprint(len(c.copied), " of ", c.nodes), func(t *testing.T) {
+			t.Parallel()
+			cl := startCuttable(t, c.nodes, "--repair-after", "1h")
+			logs := map[string]*api.Layout{"on-etcd": onEtcd, "on-quorum": nil}
+			if c.nodes == 5 {
+				logs["on-quorum"] = on(c.site...)
+			}
+			for name, layout := range logs {
+				cl.createLog(t, name, layout, "first")
+			}
+			cl.awaitAllHealthy(t)
+
+			var site, twins []*localcluster.Process
+			for _, name := range c.site {
+				site = append(site, cl.Node(name))
+			}
+			cl.cutOff(site...)
+			for _, name := range c.copied {
+				freeze(t, cl.Node(name))
+				twins = append(twins, cl.twinOf(t, cl.Node(name)))
+			}
+			cl.separate(site, twins...)
+			for i, twin := range twins {
+				require.NoError(t, cl.Node(c.copied[i]).Signal(syscall.SIGCONT))
+				cl.revive(t, twin)
+			}
+			for name := range logs {
+				requireAppend(t, at(t, site...).Log(name), "second", 1)
+			}
+
+			for i, twin := range twins {
+				awaitProblem(t, at(t, twin), "power off the old machine for good, and then: switchyard node vouch "+c.copied[i])
+			}
+			outside := at(t, cl.Node("n2"))
+			for name := range logs {
+				ctx, cancel := context.WithTimeout(t.Context(), undecided)
+				_, err := outside.Log(name).Append(ctx, []byte("forked"))
+				cancel()
+				require.Error(t, err, name)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), undecided)
+			defer cancel()
+			require.Error(t, outside.CreateLog(ctx, "other", nil))
+		})
+	}
+}
+
+// The moved nodes have a majority of the log's open segment, if they are two.
+func TestAMinorityMovesWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	for nodes, moved := range map[int][]string{3: {"n3"}, 5: {"n2", "n3"}} {
+		t.Run(fmt.Sprint(len(moved), " of ", nodes), func(t *testing.T) {
+			t.Parallel()
+			c := start(t, localcluster.Config{Nodes: nodes, NodeArgs: []string{"--repair-after", "1h"}})
+			logs := map[string]*api.Layout{"on-etcd": onEtcd, "on-quorum": on("n3", "n2", "n1")}
+			for name, layout := range logs {
+				c.createLog(t, name, layout, "first")
+			}
+			c.awaitAllHealthy(t)
+			machines := slices.DeleteFunc(c.Nodes(), func(p *localcluster.Process) bool { return !slices.Contains(moved, p.Name) })
+			for _, p := range machines {
+				freeze(t, p)
+			}
+			for _, p := range machines {
+				p.Kill()
+				p.MoveTo(localtest.Ports(t))
+				findThrough(p, c.Node("n1").Endpoint)
+			}
+			c.restart(t, machines...)
+			c.client = dial(t, c.Endpoints())
+			for name := range logs {
+				requireAppend(t, c.client.Log(name), "second", 1)
+				c.requireAgreement(t, name, []string{"first", "second"})
+			}
+			c.awaitAllHealthy(t)
+		})
+	}
+}
