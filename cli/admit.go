@@ -20,11 +20,7 @@ func newAdmitCommand() *cobra.Command {
 still valid. So a restored cluster takes only the certificates of its initial members, and
 of the nodes that you admit. That goes for new nodes too, however much later they join.
 
-With or without TLS, a node that brings its old disk late waits for this command, since the
-cluster might be a rehearsal. To avoid that, restore all the nodes, and then start them within
-five seconds. Start a late node before you admit it: an earlier admission does not count.
-
-A cluster that was never restored needs no admission.`,
+A cluster that has no TLS, or was never restored, needs no admission.`,
 		Example:           `  switchyard node admit d e --as-node certs/a`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,7 +18,7 @@ import (
 )
 
 func newMetadataCommand() *cobra.Command {
-	return newGroup("metadata", "Back up and restore the metadata store", newBackupCommand(), newRestoreCommand(), newTakeArchivesCommand(), newPurgeArchivesCommand())
+	return newGroup("metadata", "Back up and restore the metadata store", newBackupCommand(), newRestoreIDCommand(), newRestoreCommand(), newTakeArchivesCommand(), newPurgeArchivesCommand())
 }
 
 func newBackupCommand() *cobra.Command {
@@ -69,9 +70,23 @@ since a minority of the nodes soon refuses every access token.`,
 	return cmd
 }
 
+func newRestoreIDCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore-id",
+		Short: "Print a new ID for a restore",
+		Long: `Print a random ID, to give to 'switchyard metadata restore' on every node. It needs no cluster.
+
+A disk joins only the restore whose ID it was given, so a live disk stays out of a rehearsal.
+Make a new ID for every restore and every rehearsal, and never write one into a script.`,
+		Example: `  id=$(switchyard metadata restore-id)`,
+		Args:    cobra.NoArgs,
+		Run:     func(cmd *cobra.Command, _ []string) { fmt.Fprintln(cmd.OutOrStdout(), node.NewRestoreID()) },
+	}
+}
+
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore [FILE] --name NAME --dir DIR",
+		Use:   "restore [FILE] --id ID --name NAME --dir DIR",
 		Short: "Have a stopped node start again with a new metadata store",
 		Long: `Have a stopped node start again in a new cluster, which rebuilds the logs from the
 segments on its nodes and in their archives. That recovers what was appended after the
@@ -79,11 +94,14 @@ backup, and logs that were made after it. With no FILE it does without a backup,
 costs only the access tokens and the quotas.
 
   1. Stop every node. If the store is an etcd of your own, delete its keys under switchyard/.
-  2. Run this, with the same FILE and flags, on each node and on each new machine that
-     is to be an initial member.
+  2. Make an ID with 'switchyard metadata restore-id'. Run this, with the same ID, FILE and
+     flags, on each node and on each new machine that is to be an initial member.
   3. Start them all with the same --initial-members, which need not be the old ones.
   4. Do what 'switchyard status' says, and then retire the nodes that are gone.
   5. Unless this is a rehearsal, run 'switchyard metadata take-archives'.
+
+A disk joins only the restore whose ID it was given, however late it comes. Without --id, a
+disk that holds data can only be an initial member, and only with the embedded store.
 
 A log goes on by itself once every node of the old cluster has answered from the disk that
 it had, or all but one if no other's disk can be an older copy. Until then it is read-only.
@@ -97,11 +115,12 @@ Run it again with --from or --ignore. Nothing of the other history is deleted.
 
 With --store-lost, the logs that 'backup --store-lost' found working go on without the nodes
 that are gone. You thereby give your word that the old store has not had a majority since.`,
-		Example: `  switchyard metadata restore today.json.gz --name a --dir /var/lib/switchyard
-  switchyard metadata restore --name a --dir /var/lib/switchyard`,
+		Example: `  switchyard metadata restore today.json.gz --id $id --name a --dir /var/lib/switchyard
+  switchyard metadata restore --id $id --name a --dir /var/lib/switchyard`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var options node.RestoreOptions
+	cmd.Flags().StringVar(&options.ID, "id", "", "the restore's `ID`, from 'switchyard metadata restore-id'")
 	name := cmd.Flags().String("name", "", "the node's name")
 	dir := cmd.Flags().String("dir", "", "the node's data `directory`")
 	// This lets the logs that such a backup found working go on as they were; nothing was measured. It is off because only the
@@ -114,6 +133,9 @@ that are gone. You thereby give your word that the old store has not had a major
 	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("id") && options.ID == "" {
+			return withHelpHint(cmd, errors.New("--id is empty: make an ID with 'switchyard metadata restore-id'"))
+		}
 		from := "the segments alone"
 		if len(args) > 0 {
 			file, err := os.Open(args[0])

@@ -38,7 +38,7 @@ It may be wrong, so an ancestor's disk keeps every copy with entries that the ch
 - **"A restore that never went on is no history."** Its nodes have heard each other's counts, and would refute the live disks. So a directory is of a history from the moment that it joins, and a restore that only some nodes joined needs `--from`.
 - **"Then a restore that only asked is a history like any other."** The answer comes in a second restore, whose disks would then be siblings of the history that was chosen. So `--from` also admits a sibling in which none of the disk's logs went on.
 - **"An ancestor's disk is just an older copy."** The live cluster is the ancestor of its rehearsal, and may have got further. What an ancestor wrote after the fork is left out.
-- **"A disk of the parent may join any restore of that parent."** A rehearsal's machine that starts as it is offers just such a restore. A late disk now joins only a cluster whose store is up, and [whose counts agree with its own](bugs/live-disk-joins-rehearsal.md).
+- **"A disk of the parent may join any restore of that parent."** A rehearsal's machine that starts as it is offers just such a restore. A disk now joins only [the restore whose ID it was given](bugs/live-disk-joins-rehearsal.md).
 - **"Founders with empty disks can name no parent, so a later disk must ask."** That stopped a restore which had seen one history. The founders now record the first disk's history before that disk joins.
 - **"Hard links can keep such a disk as it was."** The store reuses the files of deleted copies.
 - **"The rivals can go."** Copies that are started without a restore keep the cluster's ID, so no parent tells them apart. Mutual refutation is proof, and only ever stops a restore, so it stays.

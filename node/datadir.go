@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
@@ -53,8 +52,6 @@ type dataDir struct {
 	waiting atomic.Bool
 	// wholeAs is the last identity under which the directory has been found to hold all its copies.
 	wholeAs atomic.Uint64
-	// joined is when this process tied the directory to a cluster, if it has.
-	joined atomic.Pointer[time.Time]
 }
 
 func newID() uint64 { return rand.Uint64() | 1 }
@@ -154,9 +151,6 @@ func (f *dataDir) update(edit func(*memory)) error {
 		return err
 	}
 	f.written = text
-	if f.get().Cluster == "" && m.Cluster != "" {
-		f.joined.Store(new(time.Now()))
-	}
 	f.memory.Store(&m)
 	return nil
 }

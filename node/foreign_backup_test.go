@@ -26,7 +26,7 @@ func TestABackupOfAnAncestorIsNotForeignThoughAllItsLogsAreGone(t *testing.T) {
 }
 
 func TestANodeDoesNotFallBackIntoAClusterThatBeganAsTheSameBackup(t *testing.T) {
-	dir, backup := t.TempDir(), backupID(metastore.NoBackup())
+	dir, backup := t.TempDir(), newOrigin(backupID(metastore.NoBackup()), "")
 	f, err := openDataDir(dir, "n1", "")
 	require.NoError(t, err)
 	require.NoError(t, f.update(func(m *memory) { m.Cluster, m.Backup = "left", backup }))
@@ -36,9 +36,9 @@ func TestANodeDoesNotFallBackIntoAClusterThatBeganAsTheSameBackup(t *testing.T) 
 	require.NoError(t, err)
 	defer f.close()
 
-	r := &incarnation{dataDir: f}
-	require.False(t, r.suits(nodeInfo{charter: charter{Cluster: "left", Backup: backup}}))
-	require.True(t, r.suits(nodeInfo{charter: charter{Cluster: "next", Backup: backup, Descent: f.get().Descent}}))
+	r, tickets := &incarnation{dataDir: f}, map[string]uint64{"n1": f.get().Ticket}
+	require.False(t, r.suits(nodeInfo{charter: charter{Cluster: "left", Backup: backup, Tickets: tickets}}))
+	require.True(t, r.suits(nodeInfo{charter: charter{Cluster: "next", Backup: backup, Tickets: tickets, Descent: f.get().Descent}}))
 }
 
 func TestARestoreThatIsRepeatedStillKnowsThatTheLogsHaveGoneOn(t *testing.T) {

@@ -31,7 +31,7 @@ func (r *incarnation) serveGRPC() error {
 		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.dataDir.get().Cluster,
 		Ancestors:   func() []string { return r.dataDir.get().ancestry() },
 		Connections: r.connections, AdmitsByName: func() bool { return len(r.admittedWith(r.engine.Store.Admitted())) > 0 },
-		Admitted: r.admissions.note, Gate: &r.gate, Ready: r.isReady, HandshakeBacklog: r.identity.HandshakeBacklog,
+		Gate: &r.gate, Ready: r.isReady, HandshakeBacklog: r.identity.HandshakeBacklog,
 	})
 	handshake, options, guards := r.guardClients(r.connections, &r.gate)
 	guards.Ready = r.admit

@@ -20,8 +20,10 @@ import (
 // A directory that does not fit stays as it is. It tells the others of its history, so that they wait for the operator too.
 
 const (
-	// historyHeader is how a restored node that is looking for its cluster says so. It has the node's name, its backup's ID and its history.
+	// historyHeader is how a restored node that is looking for its cluster says so. It has the node's name, its origin and its history.
 	historyHeader = "Switchyard-History"
+	// ticketHeader comes with it, and has the directory's ticket.
+	ticketHeader = "Switchyard-Ticket"
 	// maxOutsiders bounds the histories that a node keeps until the metadata store can record them.
 	maxOutsiders = 16
 )
@@ -56,16 +58,18 @@ func (r *incarnation) enter(c nodeInfo) (charter, error) {
 	self := r.dataDir.get()
 	switch {
 	case self.Descent == nil:
-	case self.Backup != c.Backup:
-		return charter{}, errNotAlike(c.Node)
 	case slices.Contains(self.Ancestors, c.Cluster) || slices.Contains(self.Descent.Ignored(), c.Cluster):
 		return charter{}, fmt.Errorf("%s is still of the cluster that this node has left: stop every node, and restore them all", c.Node)
+	case c.Backup != "" && !r.dataDir.mayJoin(c.charter):
+		return charter{}, c.errOtherRestore(self.Backup)
+	case self.Backup.in(c.Cluster) != c.Backup:
+		return charter{}, errNotAlike(c.Node)
 	case c.Descent != nil:
 		descent, err := c.Descent.WithLate(*self.Descent)
 		if err == nil && c.Starting && c.Tickets[self.Node] != self.Ticket {
-			// A machine that is left over from a rehearsal looks like a restore that this node is late for, but its store never comes up.
+			// Until its store is up, that node cannot say whether a log has gone on.
 			err = fmt.Errorf("%s is of history %s, which began without this data directory and has no metadata store so far: "+
-				"if %[1]s is left over from a rehearsal or an earlier attempt, stop every node and restore them all", c.Node, c.Cluster)
+				"if %[1]s is left over from an earlier attempt, stop every node and restore them all", c.Node, c.Cluster)
 		}
 		c.descend(descent)
 		return c.charter, err
@@ -76,24 +80,29 @@ func (r *incarnation) enter(c nodeInfo) (charter, error) {
 }
 
 func errNotAlike(node string) error {
-	return fmt.Errorf("%s and this node were not restored alike: give both the same backup, or none, and the same flags", node)
+	return fmt.Errorf("%s and this node were not restored alike: give both the same --id, the same backup or none, and the same flags", node)
 }
 
 // announceHistory adds the header to a request, if this node has a history and is looking for its restore.
 func (r *incarnation) announceHistory(request *http.Request) {
 	if self := r.dataDir.get(); self.Cluster == "" && self.Left.ID != "" {
-		request.Header.Set(historyHeader, strings.Join([]string{self.Node, self.Backup, self.Left.ID}, " "))
-		if r.awaitsAdmission.Load() {
-			request.Header.Set(waitingHeader, "true")
-		}
+		request.Header.Set(historyHeader, strings.Join([]string{self.Node, string(self.Backup), self.Left.ID}, " "))
+		request.Header.Set(ticketHeader, lineage.ID(self.Ticket))
 	}
 }
 
 // hearOfHistory queues the history in a request for [incarnation.recordOutsiders]. The sender keeps asking, so one that finds no room comes again.
-// It returns the sender's name, if that has been restored from this cluster's backup.
+// It returns the sender's name, if that has this cluster's origin.
 func (r *incarnation) hearOfHistory(request *http.Request) (sender string) {
 	self, fields := r.dataDir.get(), strings.Fields(request.Header.Get(historyHeader))
-	if len(fields) != 3 || controller.CheckName("node", fields[0]) != nil || lineage.Number(fields[2]) == 0 || fields[1] != self.Backup {
+	if len(fields) != 3 || controller.CheckName("node", fields[0]) != nil || lineage.Number(fields[2]) == 0 || self.Backup == "" {
+		return ""
+	}
+	given := origin(fields[1])
+	if ticket := lineage.Number(request.Header.Get(ticketHeader)); ticket != 0 && self.Cluster != "" && !self.invites(fields[0], given, ticket) {
+		r.uninvited.note(fields[0])
+	}
+	if given.in(self.Cluster) != self.Backup.in(self.Cluster) {
 		return ""
 	}
 	if self.Descent != nil && fields[2] != self.Descent.Parent() {
@@ -122,10 +131,25 @@ func (r *incarnation) joinOwnStore(cluster string) error {
 	if self.Cluster != "" || self.Backup == "" {
 		return nil
 	}
-	if err := r.awaitFirstComers(cluster); err != nil {
+	if self.Backup.id() == "" && !r.dataDir.isEmpty() {
+		return errOwnStoreNeedsID
+	}
+	stored, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) (origin, error) {
+		backup, _, err := metastore.ReadOrigin(t, r.kv.KV)
+		return origin(backup), err
+	})
+	// [incarnation.fillStore] refuses a store of any other origin, also if another node has begun to fill it since.
+	switch held := (charter{Cluster: cluster, Backup: stored}); {
+	case err != nil || stored == "":
+	case stored == self.Backup.in(cluster):
+		err = r.awaitFirstComers(cluster)
+	case !r.dataDir.mayJoin(held):
+		err = fmt.Errorf("%w (before a new restore, delete etcd's keys under %s)", held.errOtherRestore(self.Backup), storePrefix)
+	}
+	if err != nil {
 		return err
 	}
-	err := r.fillStore(cluster)
+	err = r.fillStore(cluster)
 	if !errors.Is(err, metastore.ErrLeftOut) {
 		return err
 	}
@@ -154,7 +178,7 @@ func (r *incarnation) followDescent() error {
 			if err != nil {
 				return err
 			}
-			r.remember(t, func(m *memory) { m.Backup, m.Ancestors = backup, ancestors })
+			r.remember(t, func(m *memory) { m.Backup, m.Ancestors = origin(backup), ancestors })
 		}
 		var changed loop.Signal
 		stale := true

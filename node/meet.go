@@ -68,10 +68,6 @@ type nodeInfo struct {
 	Brought []vouch.Counter `json:"brought,omitempty"`
 	// Pardons is set if its witness pardons idle counts.
 	Pardons bool `json:"pardons,omitempty"`
-	// Admissions says how long ago this node was told to admit each of some others, if a restored directory is asking.
-	Admissions map[string]time.Duration `json:"admissions,omitempty"`
-	// Joined says how long ago its directory joined the cluster, unless an earlier process did that.
-	Joined time.Duration `json:"joined,omitempty"`
 	// Starting is set until the node has reached its cluster's metadata store.
 	Starting bool `json:"starting,omitempty"`
 
@@ -92,9 +88,6 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 		return
 	}
 	late := asker != "" && r.hasGoneOn(request.Context())
-	if asker != "" && request.Header.Get(waitingHeader) != "" {
-		r.lateAskers.note(asker)
-	}
 	self := r.dataDir.get()
 	w.Header().Set("Content-Type", "application/json")
 	c := nodeInfo{
@@ -107,12 +100,6 @@ func (r *incarnation) serveNodeInfo(w http.ResponseWriter, request *http.Request
 			c.Own = recorded.Own
 		}
 		c.Brought, c.Pardons = brought(self.Disk, recorded), r.hasMoved()
-	}
-	if asker != "" {
-		c.Admissions = r.admissions.ages()
-	}
-	if joined := r.dataDir.joined.Load(); joined != nil {
-		c.Joined = time.Since(*joined)
 	}
 	c.Waiting, c.Lacking = r.dataDir.waiting.Load(), r.dataDir.wholeAs.Load() != self.Disk
 	if moved := r.book.shared.Load(); moved != nil {
@@ -215,9 +202,6 @@ func (r *incarnation) findCluster() error {
 			err := r.checkLateArrival(nodeInfos[i].Cluster, union(slices.Collect(maps.Values(nodeInfos[i].Nodes)), seeds[i:i+1]))
 			if errors.Is(err, errNobodyAnswers) { // That node has only just stopped.
 				continue
-			} else if errors.Is(err, errNotAdmitted) {
-				sleep.For(r.ctx, 10*meetPause) // If the node is stopping, the next round finds nobody, and ends.
-				continue
 			} else if err != nil {
 				return err
 			}
@@ -303,7 +287,7 @@ func (r *incarnation) gatherNodeInfos(addresses []string) ([]nodeInfo, []error) 
 
 // found describes the cluster of the initial members that hold those tickets. Each of
 // them works out the same.
-func found(initialMembers map[string]string, tickets map[string]uint64, backup string) nodeInfo {
+func found(initialMembers map[string]string, tickets map[string]uint64, backup origin) nodeInfo {
 	c := nodeInfo{charter: charter{Backup: backup, Tickets: tickets, Nodes: initialMembers}, Size: len(initialMembers)}
 	sum := sha256.New()
 	for _, name := range slices.Sorted(maps.Keys(initialMembers)) {

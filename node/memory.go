@@ -65,9 +65,9 @@ type memory struct {
 // A charter is what a node needs to know of its cluster to take part in it.
 type charter struct {
 	Cluster string `json:"cluster,omitempty"`
-	// Backup is the ID of the one that its store began as, if any. A directory that has
+	// Backup names the backup and the restore that its store began as, if any. A directory that has
 	// been restored has this before it has a cluster.
-	Backup string `json:"backup,omitempty"`
+	Backup origin `json:"backup,omitempty"`
 	// Descent says which history it was restored from, unless an earlier version restored it. See history.go.
 	Descent *lineage.Descent `json:"descent,omitempty"`
 	// Ancestors are the clusters that it was restored from, directly or not.

@@ -35,6 +35,9 @@ const (
 
 // RestoreOptions say what a restore starts from. Every node must be given the same.
 type RestoreOptions struct {
+	// ID tells this restore from every other, such as a rehearsal, and comes from [NewRestoreID]. Without
+	// one, a directory that holds data can only be an initial member of the embedded store.
+	ID string
 	// Backup is nil if there is none. The logs are rebuilt from their copies either way.
 	Backup io.Reader
 	// StoreLost gives the caller's word that the store has not had a majority since the backup found it without one.
@@ -110,6 +113,9 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := f.checkRestoreID(o, descent); err != nil {
+		return err
+	}
 	if blank {
 		file, _ := f.manifest()
 		if err := file.Save(manifest.Disclaimed()); err != nil {
@@ -137,7 +143,7 @@ func Restore(name, dir string, o RestoreOptions) (err error) {
 	return f.update(func(m *memory) {
 		m.require(version.Newest) // A restored cluster starts at that version.
 		m.Ticket, m.Members, m.Marks = newID(), members.State{}, nil
-		m.charter, m.Left = charter{Backup: backupID(backup), Admitted: []string{name}}, left
+		m.charter, m.Left = charter{Backup: newOrigin(backupID(backup), o.ID), Admitted: []string{name}}, left
 		m.descend(descent)
 	})
 }
@@ -303,12 +309,12 @@ func (r *incarnation) fillStore(cluster string) error {
 	if err != nil {
 		return err
 	} else if backup != nil {
-		if backup.Into = cluster; backupID(backup) != self.Backup {
+		if backup.Into = cluster; backupID(backup) != self.Backup.digest() {
 			return fmt.Errorf("a restore of the data directory %s was interrupted: repeat it", r.config.Dir)
 		}
 	}
 	return r.loop.Do(r.ctx, func(t *loop.Task) error {
-		if err := metastore.Restore(t, r.kv.KV, self.Backup, backup); err != nil || backup == nil || self.Descent == nil {
+		if err := metastore.Restore(t, r.kv.KV, string(self.Backup.in(cluster)), backup); err != nil || backup == nil || self.Descent == nil {
 			return err
 		}
 		return metastore.JoinRestoration(t, r.kv.KV, *self.Descent)

@@ -7,4 +7,5 @@ Found in a review, leading to a loss. **Fixed.**
 - **Cause.** [The comparison of counts](live-disk-joins-rehearsal.md) passed if no peer answered. With TLS no peer ever answered a node that had not been admitted.
 - **Fix.** If any node has joined the restore in the store, a restored disk waits until one of those answers, and its log says what to do. It first admits itself, as it would have done on joining.
 - **Cost.** If every node that has joined a restore dies before the others start, the operator deletes the keys and restores again.
+- **Later.** The keys now hold [the restore's ID](live-disk-joins-rehearsal.md), and a disk that has another exits at once.
 - **Tests.** `TestRestoredDisksDoNotTakeOverTheKeysOfARehearsalThatHasStopped` and `TestALateDiskJoinsARestoreOnAnOwnEtcdWithTLS`, in `test/e2e`.

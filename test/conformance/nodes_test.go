@@ -12,6 +12,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
 func aRetryGetsItsAnswerFromARestoredCluster(s *session) {
@@ -95,9 +96,10 @@ func (s *session) awaitManifests() {
 // restore destroys the metadata store, and makes a new cluster of the nodes' disks.
 func (s *session) restore() {
 	s.cluster.Kill()
+	id := localcluster.NewRestoreID()
 	for _, p := range s.cluster.Nodes() {
 		require.NoError(s.t, os.RemoveAll(filepath.Join(p.Dir, "metadata")))
-		output, err := exec.Command(p.Command[0], "metadata", "restore", "--name", p.Name, "--dir", p.Dir).CombinedOutput()
+		output, err := exec.Command(p.Command[0], "metadata", "restore", "--id", id, "--name", p.Name, "--dir", p.Dir).CombinedOutput()
 		require.NoError(s.t, err, "%s", output)
 	}
 	s.restart()

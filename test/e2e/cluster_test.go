@@ -32,12 +32,14 @@ var small = localcluster.Config{Nodes: 3}
 type cluster struct {
 	*localcluster.Cluster
 	client *client.Client
+	// restoreID is that of the latest restore which a helper has prepared.
+	restoreID string
 }
 
 func start(t *testing.T, config localcluster.Config) *cluster {
 	t.Helper()
 	c := localtest.Start(t, config)
-	return &cluster{c, dial(t, c.Endpoints())}
+	return &cluster{Cluster: c, client: dial(t, c.Endpoints())}
 }
 
 // bounded returns a context for one step of a test.

@@ -128,7 +128,7 @@ func TestRestoredDisksDoNotJoinARehearsalsMachineThatWasNotRestored(t *testing.T
 		require.NoError(t, p.Start())
 	}
 	for _, p := range c.Nodes()[:2] {
-		awaitComplaint(t, p, "n3 is of history "+rehearsal+", which began without this data directory")
+		awaitComplaint(t, p, "history "+rehearsal+" began as restore ")
 	}
 
 	c.Kill()

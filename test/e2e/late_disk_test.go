@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,7 +35,7 @@ func TestARestoredDiskDoesNotJoinARehearsalThatIsRunning(t *testing.T) {
 
 			c.restore(t, c.Nodes()[:copied])
 			requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "rehearsed", 1)
-			rehearsal := c.history(t).ClusterId
+			rehearsal, rehearsalsID := c.history(t).ClusterId, c.restoreID
 			if copied == 5 {
 				c.awaitAllHealthy(t)
 			}
@@ -51,6 +54,8 @@ func TestARestoredDiskDoesNotJoinARehearsalThatIsRunning(t *testing.T) {
 			c.prepareRestore(t, c.Nodes())
 			rehearsed(others...)
 			c.startReady(t, others)
+			requireLacksTheID(t, n5, rehearsal)
+			c.restoreDisk(t, n5, rehearsalsID) // The counts still keep it out if the operator mistakes the rehearsal for the restore.
 			requireStaysOut(t, n5, rehearsal)
 
 			liveDisks(others...)
@@ -70,10 +75,41 @@ func TestARestoredDiskDoesNotJoinARehearsalOnAnOwnEtcd(t *testing.T) {
 		c.restoreOnOwnEtcd(t, store)
 		c.restart(t, c.Nodes()...)
 	})
+	n3, rehearsalsID := c.Node("n3"), c.restoreID
 	c.restoreOnOwnEtcd(t, nil)
 	rehearsed(c.Nodes()[:2]...)
 	c.startReady(t, c.Nodes()[:2])
-	requireStaysOut(t, c.Node("n3"), rehearsal)
+	requireLacksTheID(t, n3, rehearsal)
+	c.restoreDisk(t, n3, rehearsalsID)
+	requireStaysOut(t, n3, rehearsal)
+}
+
+// requireLacksTheID starts a restored node, which must refuse a history for want of its ID, and leave its directory as it is.
+func requireLacksTheID(t *testing.T, p *localcluster.Process, history string) {
+	t.Helper()
+	contents := func() map[string]string {
+		files := map[string]string{}
+		for _, pattern := range []string{"segments/*", "restore.json.gz", "manifest.json", "counter*"} {
+			for _, path := range must(filepath.Glob(filepath.Join(p.Dir, pattern)))(t) {
+				files[path] = string(must(os.ReadFile(path))(t))
+			}
+		}
+		return files
+	}
+	before := contents()
+	require.NoError(t, os.Truncate(p.Log, 0))
+	require.NoError(t, p.Start())
+	awaitComplaint(t, p, "history "+history+" began as restore ")
+	p.Kill()
+	require.Equal(t, before, contents())
+	require.NotContains(t, string(must(os.ReadFile(filepath.Join(p.Dir, "node.json")))(t)), strconv.Quote(history))
+}
+
+// awaitAdvisedID returns the ID that a node's log says to restore it with.
+func awaitAdvisedID(t *testing.T, p *localcluster.Process) string {
+	t.Helper()
+	awaitComplaint(t, p, " began as restore ")
+	return string(regexp.MustCompile(`with --id (\w{16})`).FindSubmatch(must(os.ReadFile(p.Log))(t))[1])
 }
 
 func requireStaysOut(t *testing.T, p *localcluster.Process, history string) {
@@ -94,11 +130,12 @@ func TestRestoredDisksDoNotTakeOverTheKeysOfARehearsalThatHasStopped(t *testing.
 	})
 	c.restoreOnOwnEtcd(t, nil)
 	for _, p := range c.Nodes() {
-		require.NoError(t, p.Start())
+		requireLacksTheID(t, p, rehearsal)
 	}
-	for _, p := range c.Nodes() {
-		awaitComplaint(t, p, "etcd holds history "+rehearsal)
-	}
+	n1 := c.Node("n1")
+	c.restoreDisk(t, n1, awaitAdvisedID(t, n1)) // Even with their ID, it waits for a node to compare with.
+	require.NoError(t, n1.Start())
+	awaitComplaint(t, n1, "etcd holds history "+rehearsal)
 
 	c.restoreOnOwnEtcd(t, store)
 	c.restart(t, c.Nodes()...)
@@ -117,7 +154,7 @@ func TestALateDiskJoinsARestoreOnAnOwnEtcdWithTLS(t *testing.T) {
 		p.Command[slices.Index(p.Command, store)], p.Command[slices.Index(p.Command, identity)] = empty, other
 	}
 	c.startReady(t, c.Nodes()[:2])
-	c.startLate(t, c.Nodes()[2:]...)
+	c.startReady(t, c.Nodes()[2:])
 }
 
 // That etcd's certificate looks like a node's, and nobody admits it to the restored cluster.
@@ -145,13 +182,11 @@ func TestTheRealRestoreTakesALiveDiskThatHasMetARehearsal(t *testing.T) {
 	c.awaitManifests(t, `"orders"`)
 	liveDisks := c.copyDisks(t)
 
-	c.prepareRestore(t, c.Nodes())
-	c.startReady(t, others[:3])
+	c.restoreDisk(t, n5[0], localcluster.NewRestoreID())
+	c.restore(t, others)
 	c.command(t).ok("node", "admit", "n4", "n5") // The rehearsal follows the runbook.
-	c.startLate(t, others[3:]...)
 	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "rehearsed", 1)
-	require.NoError(t, n5[0].Start())
-	awaitComplaint(t, n5[0], "has resumed its logs without this node")
+	requireLacksTheID(t, n5[0], c.history(t).ClusterId)
 
 	c.Kill()
 	liveDisks(others...)
@@ -159,45 +194,108 @@ func TestTheRealRestoreTakesALiveDiskThatHasMetARehearsal(t *testing.T) {
 	c.requireAgreement(t, "orders", []string{"first"})
 }
 
-func TestALateDiskJoinsOnceItIsAdmitted(t *testing.T) {
+// The three copies and the live n4 are restored at once, and start together.
+func TestALiveDiskThatStartsWithARehearsalStaysOut(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"embedded", "own etcd"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			c := restoredButStopped(t, kind)
-			run, n5 := c.command(t), c.Node("n5")
+			n4, n5 := c.Node("n4"), c.Node("n5")
+			c.restoreDisk(t, n4, localcluster.NewRestoreID())
+			if kind == "embedded" {
+				require.NoError(t, n4.Start())
+			}
+			c.startReady(t, append(c.Nodes()[:3:3], n5))
+			if kind == "embedded" {
+				c.awaitAdvice(t, "n4 is running, but was not given the ID of this restore")
+				c.awaitAdvice(t, "--id "+c.restoreID)
+				n4.Kill()
+			}
+			requireLacksTheID(t, n4, c.history(t).ClusterId)
+		})
+	}
+}
+
+// An initial member with another ID would otherwise found the rehearsal.
+func TestInitialMembersWithDifferentIDsFoundNothing(t *testing.T) {
+	t.Parallel()
+	for kind, args := range map[string][]string{"another ID": {"--id", localcluster.NewRestoreID()}, "no ID": nil} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, tolerantCluster(3))
+			c.createLog(t, "orders", on(), "first")
+			c.awaitManifests(t, `"orders"`)
+			c.Kill()
+			c.prepareRestore(t, c.Nodes())
+			n3 := c.Node("n3")
+			c.command(t).ok(append([]string{"metadata", "restore", "--name", n3.Name, "--dir", n3.Dir}, args...)...)
+			for _, p := range c.Nodes() {
+				require.NoError(t, p.Start())
+			}
+			for _, p := range c.Nodes() {
+				awaitComplaint(t, p, "give both the same --id")
+			}
+			c.restoreDisk(t, n3, c.restoreID)
+			c.restart(t, n3)
+			c.requireAgreement(t, "orders", []string{"first"})
+		})
+	}
+}
+
+// The initial members prove by their tickets that the restore is theirs, and n5 has nothing to lose. n4 has no proof.
+func TestARestoreWithoutAnIDTakesOnlyItsFoundersAndEmptyDisks(t *testing.T) {
+	t.Parallel()
+	c := start(t, tolerantCluster(5))
+	c.createLog(t, "orders", on("n1", "n2", "n4"), "first")
+	c.awaitAllHealthy(t)
+	c.awaitManifests(t, `"orders"`)
+	c.Kill()
+	n4, n5 := c.Node("n4"), c.Node("n5")
+	require.NoError(t, n5.Wipe())
+	c.prepareRestoreWith(c.command(t), c.Nodes())
+	require.NoError(t, n4.Start())
+	c.startReady(t, append(c.Nodes()[:3:3], n5))
+	id := awaitAdvisedID(t, n4)
+	c.awaitAdvice(t, "stop n4, and repeat its 'switchyard metadata restore' with --id "+id)
+
+	c.restoreDisk(t, n4, id)
+	c.restart(t, n4)
+	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
+	c.requireAgreement(t, "orders", []string{"first", "second"})
+}
+
+func TestALateDiskJoinsTheRestoreWhoseIDItHas(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"embedded", "own etcd"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			c := restoredButStopped(t, kind)
 			c.startReady(t, c.Nodes()[:4])
 			requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
-			require.NoError(t, n5.Start())
-			c.awaitAdvice(t, "'switchyard node admit n5'")
-			awaitComplaint(t, n5, "'switchyard node admit n5'")
-			run.ok("node", "admit", "n5")
-			require.NoError(t, n5.WaitReady(bounded(t)))
+			c.restoreDisk(t, c.Node("n5"), c.restoreID) // It makes no difference when a disk is restored.
+			c.startReady(t, c.Nodes()[4:])
 			c.requireAgreement(t, "orders", []string{"first", "second"})
 		})
 	}
 }
 
-func TestALateDiskIsAdmittedThoughTheMajorityNeedsIt(t *testing.T) {
+func TestALateDiskJoinsThoughTheMajorityNeedsIt(t *testing.T) {
 	t.Parallel()
 	store := etcdtest.Start(t, etcd.Metadata)
 	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
 	c.createLog(t, "orders", nil, "first")
 	c.awaitManifests(t, `"orders"`)
-	first, n3 := c.Nodes()[:2], c.Node("n3")
+	first := c.Nodes()[:2]
 	c.restoreOnOwnEtcd(t, store)
 	c.startReady(t, first)
 	c.vouchAsTold(t, "orders", first...)
 	first[1].Kill()
-
-	require.NoError(t, n3.Start())
-	awaitComplaint(t, n3, "'switchyard node admit n3'")
-	c.command(t).eventually("node", "admit", "n3")
-	require.NoError(t, n3.WaitReady(bounded(t)))
+	c.startReady(t, c.Nodes()[2:])
 }
 
 // No log can resume without two of five machines.
-func TestADiskThatComesBeforeAnyLogHasResumedNeedsNoAdmission(t *testing.T) {
+func TestADiskThatComesBeforeAnyLogHasResumedJoins(t *testing.T) {
 	t.Parallel()
 	c := start(t, tolerantCluster(5))
 	c.createLog(t, "orders", nil, "first")
@@ -221,11 +319,9 @@ func TestTheRealRestoreTakesALiveDiskThatHasMetAWaitingRehearsal(t *testing.T) {
 	liveDisks := c.copyDisks(t)
 	c.restore(t, copied)
 
-	c.command(t).ok("metadata", "restore", "--name", n4.Name, "--dir", n4.Dir)
+	c.restoreDisk(t, n4, localcluster.NewRestoreID())
 	require.NoError(t, n4.Start())
-	if n4.WaitReady(bounded(t)) == nil {
-		requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "rehearsed", 1)
-	}
+	awaitComplaint(t, n4, " began as restore "+c.restoreID)
 
 	c.Kill()
 	liveDisks(copied...)
@@ -234,7 +330,7 @@ func TestTheRealRestoreTakesALiveDiskThatHasMetAWaitingRehearsal(t *testing.T) {
 }
 
 // Two of five machines are missing, so no log resumes. With an own etcd, the first node founds the cluster alone.
-func TestADiskThatStartsLongAfterTheFoundersWaitsThoughNoLogHasResumed(t *testing.T) {
+func TestDisksJoinAfterAFounderHasRestartedThoughNoLogHasResumed(t *testing.T) {
 	t.Parallel()
 	for kind, founders := range map[string]int{"embedded": 3, "own etcd": 1} {
 		t.Run(kind, func(t *testing.T) {
@@ -244,15 +340,10 @@ func TestADiskThatStartsLongAfterTheFoundersWaitsThoughNoLogHasResumed(t *testin
 				require.NoError(t, p.Start())
 			}
 			c.awaitAdvice(t, "has not answered")
-			time.Sleep(5 * time.Second) // A node that starts sooner counts as started with them.
-			admit := []string{"node", "admit"}
-			for _, p := range c.Nodes()[founders:] {
-				require.NoError(t, p.Start())
-				awaitComplaint(t, p, "has begun without this node")
-				admit = append(admit, p.Name)
-			}
-			c.awaitAdvice(t, "'switchyard node admit n5'")
-			c.command(t).ok(admit...)
+			c.Node("n1").Kill()
+			require.NoError(t, c.Node("n1").Start())
+			c.awaitAdvice(t, "has not answered")
+			c.startReady(t, c.Nodes()[founders:])
 			require.NoError(t, c.WaitReady(bounded(t)))
 			requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "second", 1)
 		})
@@ -285,7 +376,7 @@ func (c *cluster) awaitAdvice(t *testing.T, text string) {
 	})
 }
 
-func TestADiskThatWasStartedFirstNeedsNoAdmissionThoughAFounderRestarts(t *testing.T) {
+func TestADiskThatWasStartedFirstJoinsThoughAFounderRestarts(t *testing.T) {
 	t.Parallel()
 	c := restoredButStopped(t, "embedded")
 	n4 := c.Node("n4")

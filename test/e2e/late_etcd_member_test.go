@@ -41,8 +41,8 @@ func TestAMachineThatIsLateForARestoreErasesNoEntriesOnEtcd(t *testing.T) {
 			late.Kill()
 			require.NoError(t, late.Wipe())
 			require.NoError(t, os.Rename(oldDisk, late.Dir))
-			cmd.ok("metadata", "restore", backup, "--name", late.Name, "--dir", late.Dir)
-			c.startLate(t, late)
+			c.restoreDisk(t, late, c.restoreID, backup)
+			c.restart(t, late)
 			c.awaitEtcdWhole(t)
 			swap(t, log, "etcd")
 			c.Kill() // Nothing is left in any cache.

@@ -32,12 +32,20 @@ func (c *cluster) startUpgraded(t *testing.T, upgraded []*localcluster.Process) 
 	}
 }
 
+// requireResumesOnceUpgraded gives the nodes that are no initial members the ID for which they ask, since the earlier build gave them none.
 func (c *cluster) requireResumesOnceUpgraded(t *testing.T, outdated []*localcluster.Process) {
 	for _, p := range outdated {
 		p.Kill()
 		p.Command[0] = localtest.Binary(t)
 	}
-	c.startLate(t, outdated...)
+	for _, p := range outdated {
+		require.NoError(t, p.Start())
+	}
+	for _, p := range c.Nodes()[3:] {
+		c.restoreDisk(t, p, awaitAdvisedID(t, p))
+	}
+	c.startReady(t, c.Nodes()[3:])
+	require.NoError(t, c.WaitReady(bounded(t)))
 	requireAppend(t, dial(t, c.Endpoints()).Log("orders"), "b", 1)
 }
 

@@ -62,7 +62,6 @@ func TestAClonesMachineThatComesLateStopsNoNodeThatServes(t *testing.T) {
 	log := dial(t, localcluster.Endpoints(others)).Log("orders")
 	requireAppend(t, log, "restored", 2)
 
-	c.command(t).ok("node", "admit", "n5")
 	requireStaysOut(t, n5, c.history(t).ClusterId)
 	outliveTheWindow()
 	requireAppend(t, log, "still", 3)

@@ -131,8 +131,9 @@ func TestNodesStopWhenTheirOwnEtcdGoesBackAndARestoreKeepsEveryEntry(t *testing.
 	}
 
 	write(etcd.DeletePrefix("switchyard/"))
+	id := localcluster.NewRestoreID()
 	for _, p := range c.Nodes() {
-		command{t: t}.ok("metadata", "restore", "--name", p.Name, "--dir", p.Dir)
+		c.restoreDisk(t, p, id)
 		require.NoError(t, p.Start())
 	}
 	requireAppend(t, log, "after the restore", len(want))

@@ -27,8 +27,9 @@ import (
 func (c *cluster) restoreOnOwnEtcd(t *testing.T, store *etcdtest.Cluster, args ...string) {
 	t.Helper()
 	c.Kill()
+	c.restoreID = localcluster.NewRestoreID()
 	for _, p := range c.Nodes() {
-		command{t: t}.ok(append([]string{"metadata", "restore", "--name", p.Name, "--dir", p.Dir}, args...)...)
+		c.restoreDisk(t, p, c.restoreID, args...)
 	}
 	if store == nil {
 		return
@@ -136,7 +137,7 @@ func restoreEmptyDisksOfAnOlderEtcd(t *testing.T, oneFirst bool) {
 		require.NoError(t, rest[0].Start())
 		awaitComplaint(t, rest[0], "msg=ready")
 		outliveTheWindow()
-		c.startLate(t, rest[1:]...)
+		c.startReady(t, rest[1:])
 	} else {
 		c.restart(t, rest...)
 	}

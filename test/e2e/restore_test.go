@@ -41,16 +41,18 @@ func (c *cluster) startReady(t *testing.T, nodes []*localcluster.Process) {
 	}
 }
 
-// startLate is [cluster.startReady] for restored nodes that come after the others, and so may ask to be admitted.
-func (c *cluster) startLate(t *testing.T, nodes ...*localcluster.Process) {
-	t.Helper()
-	defer c.AdmitLateNodes()()
-	c.startReady(t, nodes)
-}
-
+// prepareRestore gives some nodes a restore with a new ID.
 func (c *cluster) prepareRestore(t *testing.T, nodes []*localcluster.Process, args ...string) {
 	t.Helper()
-	c.prepareRestoreWith(c.command(t), nodes, args...)
+	c.restoreID = localcluster.NewRestoreID()
+	c.prepareRestoreWith(c.command(t), nodes, append([]string{"--id", c.restoreID}, args...)...)
+}
+
+// restoreDisk runs 'metadata restore' with an ID on one node, which it stops first.
+func (c *cluster) restoreDisk(t *testing.T, p *localcluster.Process, id string, args ...string) {
+	t.Helper()
+	p.Kill()
+	command{t: t}.ok(append([]string{"metadata", "restore", "--id", id, "--name", p.Name, "--dir", p.Dir}, args...)...)
 }
 
 func (c *cluster) prepareRestoreWith(run command, nodes []*localcluster.Process, args ...string) {
@@ -161,7 +163,7 @@ func TestWritersOutlastARebuildThatWaitsForLateNodes(t *testing.T) {
 	running := command{t: t, endpoints: c.Endpoints()[:3]}
 	require.Contains(t, running.fails("trim", "orders", "--before", "1", "--timeout", undecided.String()), "read-only")
 	require.Contains(t, running.fails("log", "create", "other", "--timeout", undecided.String()), "a node that has not answered")
-	c.startLate(t, c.Nodes()[3:]...)
+	c.startReady(t, c.Nodes()[3:])
 	load.advance()
 	c.requireAgreement(t, "orders", load.finish())
 
@@ -263,7 +265,7 @@ func TestARestoreDoesNotGoOnByTheWordOfAnOlderDisk(t *testing.T) {
 	c.prepareRestore(t, c.Nodes())
 	c.restart(t, c.Nodes()[:4]...)
 	c.awaitProblem(t, "because n5 may hold a later part of it")
-	c.startLate(t, n5)
+	c.startReady(t, c.Nodes()[4:])
 	requireNoAppend(t, log)
 	c.awaitProblem(t, "n5 may have held a later part of it")
 }

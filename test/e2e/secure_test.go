@@ -36,7 +36,7 @@ func startSecure(t *testing.T, config localcluster.Config) *secureCluster {
 	c := localtest.Start(t, config)
 	admin := must(client.Dial(c.Endpoints(), c.ClientOptions()...))(t)
 	t.Cleanup(func() { admin.Close() })
-	return &secureCluster{&cluster{c, admin}, &tls.Config{RootCAs: must(certs.ReadAuthorities(c.Manifest().CA))(t)}, nil}
+	return &secureCluster{&cluster{Cluster: c, client: admin}, &tls.Config{RootCAs: must(certs.ReadAuthorities(c.Manifest().CA))(t)}, nil}
 }
 
 func must[T any](value T, err error) func(*testing.T) T {

@@ -83,6 +83,6 @@ func TestANodeThatHadAZoneRefusesToStartWithoutOne(t *testing.T) {
 
 	// The disk remembers it when the store does not.
 	c.Kill()
-	c.command(t).ok("metadata", "restore", "--name", n4.Name, "--dir", n4.Dir)
+	c.restoreDisk(t, n4, localcluster.NewRestoreID())
 	require.Contains(t, c.command(t).dies(zoneless...), "--zone a")
 }

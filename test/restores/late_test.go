@@ -43,7 +43,6 @@ func (o *operator) bring(d *disk) (refusal string) {
 	before, err := os.ReadFile(d.node.Log)
 	require.NoError(o.t, err)
 	o.start(d.node, initialMembers)
-	defer o.AdmitLateNodes()()
 	o.await(func() error {
 		running := d.node.Running() // A node says why it ends before it does.
 		_, err := o.findings()

@@ -33,6 +33,8 @@ type operator struct {
 	// prefersLive makes it choose the live history if a question offers that, although it set out with another's disks.
 	prefersLive bool
 
+	// id is the latest attempt's.
+	id            string
 	from          string
 	ignore        []string
 	takesDetached bool
@@ -80,12 +82,13 @@ func (o *operator) flags() (args []string) {
 }
 
 func (o *operator) restoreOn(node *localcluster.Process) (string, error) {
-	return o.try(append([]string{"metadata", "restore", "--name", node.Name, "--dir", node.Dir}, o.flags()...)...)
+	return o.try(append([]string{"metadata", "restore", "--id", o.id, "--name", node.Name, "--dir", node.Dir}, o.flags()...)...)
 }
 
 // prepare runs 'metadata restore' on each disk. It reports false if it has had to answer a refusal.
 func (o *operator) prepare() bool {
-	o.tell("$ metadata restore %s", strings.Join(o.flags(), " "))
+	o.id = localcluster.NewRestoreID()
+	o.tell("$ metadata restore --id %s %s", o.id, strings.Join(o.flags(), " "))
 	for _, wanted := range []bool{true, false} {
 		for _, d := range o.disks {
 			if o.isWanted(d) != wanted {
@@ -157,7 +160,6 @@ var (
 
 // attend follows the advice of a restore that runs. It reports false if that is to restore again.
 func (o *operator) attend(said func() []string) (serves bool) {
-	defer o.AdmitLateNodes()()
 	advised, unasked := map[string]time.Time{}, time.Now()
 	due := func(advice string) bool {
 		since, before := advised[advice]

@@ -398,8 +398,8 @@ var (
 		"the restored cluster refuses the certificates of nodes that you have not named",
 		"retire any that has left for good, and let the others in with 'switchyard node admit %[1]s'")
 	NodeLate = kind("NODE_LATE", Cause, Node,
-		"%[1]s has come after the restore began, and waits to be admitted",
-		"unless this cluster is a rehearsal, run 'switchyard node admit %[1]s'")
+		"%[1]s is running, but was not given the ID of this restore",
+		"unless this cluster is a rehearsal, stop %[1]s, and repeat its 'switchyard metadata restore' with --id %[2]s")
 	NodeOutdated = kind("NODE_OUTDATED", Cause, Node,
 		"%[1]s is running, but its release is too old for this cluster",
 		"start %[1]s with the release that the other nodes run, and accept no loss meanwhile")

@@ -48,7 +48,7 @@ func (n *nemesis) loseMetadata(rng *rand.Rand) (string, func()) {
 	n.kill(n.cluster.Nodes())
 	stop()
 
-	what, args := "with no backup", []string{"metadata", "restore"}
+	what, args := "with no backup", []string{"metadata", "restore", "--id", localcluster.NewRestoreID()}
 	if oneIn(rng, 2) || n.Secure { // The clients' access token is only in the backup.
 		what, args = "from a backup", append(args, n.backup)
 	}
@@ -158,7 +158,6 @@ func (n *nemesis) finishRestore() bool {
 		n.workload.restores.Add(1)
 		n.workload.betweenLives.Unlock()
 	}()
-	defer n.cluster.AdmitLateNodes()()
 	return n.workload.mustFinish(checker.ServiceResumes, "the restored logs did not go on", func(ctx context.Context) error {
 		if err := n.cluster.WaitReady(ctx); err != nil {
 			return err

@@ -15,7 +15,7 @@ type Descent struct {
 }
 
 // Again begins the advice for a restore that cannot go on as it was given.
-const Again = "Stop every node, and run 'switchyard metadata restore' again on each"
+const Again = "Stop every node, and run 'switchyard metadata restore' again on each, with a new --id"
 
 // Parent returns the history that the restore goes on from. It is empty if no input names one.
 func (d Descent) Parent() string {

@@ -24,7 +24,6 @@ func (s *Server) AdmitNodes(ctx context.Context, req *api.AdmitNodesRequest) (*a
 				return nil, api.Errorf(api.Error_INVALID, "node %s has been retired, and a name is never used again", name)
 			}
 		}
-		s.Admitted(req.Nodes...)
 		if !s.AdmitsByName() { // A first name would shut out every other node.
 			return &api.AdmitNodesResponse{}, nil
 		}

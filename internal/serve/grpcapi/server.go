@@ -37,8 +37,6 @@ type Config struct {
 	Ancestors func() []string
 	// AdmitsByName reports whether the cluster was restored, and so takes only the nodes that have been admitted.
 	AdmitsByName func() bool
-	// Admitted is told the nodes that an operator admits, whether or not they had been admitted before.
-	Admitted func(nodes ...string)
 	// Connections are the clients'.
 	Connections *overload.Connections
 	// HandshakeBacklog, if set, returns how long the clients' TLS handshakes that are waiting will take.
