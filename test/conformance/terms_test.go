@@ -20,7 +20,8 @@ func aTermEndsWithItsLog(s *session) {
 	id := must(s.log.Bounds(s.ctx))(s.t).LogId
 	s.awaitCluster("every node has heard of the new log", func() bool { return s.everyNode(func(b *api.TailResponse) bool { return b.LogId == id }) })
 	s.send("entries=stale fence=3 generation=0")
-	s.do("answer", "error FENCED 1", "error UNKNOWN") // It may have been sent to the deleted log.
+	fenced := fmt.Sprint("error FENCED ", rival.Fence)
+	s.do("answer", fenced, "error UNKNOWN") // It may have been sent to the deleted log.
 	shutOut := func() {
 		for _, writer := range []string{"writer", "writer independent=1"} {
 			for _, fence := range []int{1, 3} {
@@ -31,7 +32,7 @@ func aTermEndsWithItsLog(s *session) {
 		}
 	}
 	s.send("entries=stale fence=3 generation=0")
-	s.answered("error FENCED 1")
+	s.answered(fenced)
 	shutOut()
 	must(s.log.NewWriter().Append(s.ctx, client.Batch{Entries: toBytes([]string{"x"}), Fence: rival.Fence}))(s.t)
 
