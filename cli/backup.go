@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"filippo.io/age"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/logcopy"
+	"github.com/switchyard-log/switchyard/internal/process/textfile"
 )
 
 func newLogBackupCommand() *cobra.Command {
@@ -81,7 +81,7 @@ complete. If the command is stopped, the same command goes on from there.`,
 			return err
 		}
 		if *identity != "" {
-			text, err := os.ReadFile(*identity)
+			text, err := textfile.Read(*identity)
 			if err == nil {
 				backup.Identities, err = age.ParseIdentities(bytes.NewReader(text))
 			}

@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/process/textfile"
 )
 
 // WithTLS encrypts every connection. Set config.RootCAs to the cluster's ca.crt.
@@ -36,7 +36,16 @@ func WithTLSFunc(current func() *tls.Config) Option {
 // When the token expires or is revoked, calls fail with [ErrUnauthenticated].
 // Appends that were on their way fail with [ErrUnknown], since they may have landed.
 func WithAccessToken(text string) Option {
-	return func(o *options) { o.caller = bearer(func() (string, error) { return text, nil }) }
+	var err error
+	if !printable(text) {
+		err = api.Errorf(api.Error_INVALID, "an access token is one line of ASCII text")
+	}
+	return func(o *options) { o.caller = bearer(func() (string, error) { return text, err }) }
+}
+
+// printable reports whether a header can hold some text. A node hangs up on any other, which would look like an outage.
+func printable(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' })
 }
 
 // WithAccessTokenFile is [WithAccessToken] for a token in a file, which is read
@@ -54,14 +63,14 @@ func WithAccessTokenFile(path string) Option {
 		if time.Since(readAt) < time.Second {
 			return text, nil
 		}
-		content, err := os.ReadFile(path)
-		if fresh := strings.TrimSpace(string(content)); fresh != "" {
+		content, err := textfile.Read(path)
+		if fresh := strings.TrimSpace(string(content)); fresh != "" && printable(fresh) {
 			text = fresh
 		} else if text == "" { // Otherwise the file is just being replaced.
 			if err != nil {
 				return "", api.Errorf(api.Error_INVALID, "cannot read the access token: %v", err)
 			}
-			return "", api.Errorf(api.Error_INVALID, "%s holds no access token", path)
+			return "", api.Errorf(api.Error_INVALID, "%s holds no access token, which is one line of ASCII text", path)
 		}
 		readAt = time.Now()
 		return text, nil

@@ -51,9 +51,16 @@ impl TokenSource {
         let header = HeaderValue::try_from(format!("Bearer {}", text.trim())).ok();
         let mut header = header
             .filter(|_| !text.trim().is_empty() && text.is_ascii())
-            .ok_or_else(|| Error::invalid("an access token must be one line of ASCII text"))?;
+            .ok_or_else(|| Error::invalid(format!("{}an access token must be one line of ASCII text", self.place())))?;
         header.set_sensitive(true);
         Ok(header)
+    }
+
+    fn place(&self) -> String {
+        match self {
+            Self::Text(_) => String::new(),
+            Self::File(file) => format!("{}: ", file.display()),
+        }
     }
 }
 

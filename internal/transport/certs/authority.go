@@ -52,7 +52,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 			return nil, err
 		}
 	}
-	pair, err := tls.LoadX509KeyPair(certificate, key)
+	pair, err := readPair(certificate, key)
 	if err != nil {
 		return nil, fmt.Errorf("the certificate authority in %s: %w", dir, err)
 	}

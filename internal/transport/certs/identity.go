@@ -26,6 +26,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/process/textfile"
 )
 
 const (
@@ -121,7 +123,7 @@ func (f *files) intermediates() *x509.CertPool {
 
 func readFiles(dir string) (_ *files, err error) {
 	f := new(files)
-	if f.pair, err = tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile)); err != nil {
+	if f.pair, err = readPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile)); err != nil {
 		return nil, fmt.Errorf("the certificate in %s: %w", dir, err)
 	}
 	f.trusted, err = ReadAuthorities(filepath.Join(dir, AuthorityFile))
@@ -133,9 +135,21 @@ func readFiles(dir string) (_ *files, err error) {
 	return f, err
 }
 
+func readPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, err := textfile.Read(certificatePath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := textfile.Read(keyPath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 // ReadAuthorities reads a file of certificates to trust.
 func ReadAuthorities(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

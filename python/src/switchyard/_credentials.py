@@ -19,7 +19,7 @@ def _as_header(text: str) -> str:
 
 
 def _read(file: Path) -> str:
-    return _as_header(file.read_text("utf-8", "replace"))
+    return _as_header(file.read_text("utf-8-sig", "replace"))
 
 
 class Credentials:
@@ -30,8 +30,8 @@ class Credentials:
             raise errors.Invalid("give an access token or a file that holds one, not both")
         self._file = Path(access_token_file) if access_token_file else None
         self._text = _read(self._file) if self._file else _as_header(access_token or "")
-        if self._file and not self._text:
-            raise errors.Invalid(f"{self._file} holds no access token")
+        if self._file and (not self._text or "?" in self._text):
+            raise errors.Invalid(f"{self._file} holds no access token, which is one line of ASCII text")
         self._only_grpc = only_grpc
         self._tls = self._direct_tls = None
         if ca or self._text:  # An access token is never sent in the clear.
