@@ -16,9 +16,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"weak"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -30,6 +32,7 @@ import (
 // A Client is a handle on one cluster. Share it: its logs, writers and readers
 // use one node, and what one of them learns of a failed node helps all.
 type Client struct {
+	terms  terms
 	nodes  *nodes
 	router *router
 
@@ -38,7 +41,7 @@ type Client struct {
 	running sync.WaitGroup
 
 	mu   sync.Mutex
-	logs map[string]*Log
+	logs map[string]weak.Pointer[Log]
 }
 
 // An Option configures a [Client].
@@ -134,7 +137,7 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 		}
 		unused.Close()
 	}
-	c := &Client{nodes: newNodes(endpoints, o), logs: map[string]*Log{}}
+	c := &Client{nodes: newNodes(endpoints, o), logs: map[string]weak.Pointer[Log]{}}
 	c.router = &router{nodes: c.nodes}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c, nil
@@ -168,12 +171,22 @@ func (c *Client) spawn(f func()) bool {
 func (c *Client) Log(name string) *Log {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l := c.logs[name]
+	l := c.logs[name].Value()
 	if l == nil {
-		l = newLog(c, name, 0, new(closedWriters), new(terms))
-		c.logs[name] = l
+		l = &Log{client: c, name: name, closed: new(closedWriters)}
+		c.logs[name] = weak.Make(l)
+		runtime.AddCleanup(l, c.forgetLog, name)
 	}
 	return l
+}
+
+// forgetLog drops the entry of a handle that nobody holds any more, unless the name has a new one.
+func (c *Client) forgetLog(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.logs[name].Value() == nil {
+		delete(c.logs, name)
+	}
 }
 
 // CreateLog creates a log, and returns once it takes appends. A nil layout asks

@@ -29,7 +29,7 @@ func (l *Log) Lead(ctx context.Context, announcement []byte) (Term, error) {
 	}
 	w := l.NewWriter(OnlyLog(cmp.Or(l.id, bounds.LogId))) // The fence means nothing in a later log of the name.
 	defer w.Close()
-	fence := max(bounds.Fence, l.terms.leastFence(bounds.LogId, bounds.Generation))
+	fence := max(bounds.Fence, l.client.terms.leastFence(l.name, bounds.LogId, bounds.Generation))
 	position, err := w.Append(ctx, Batch{Entries: [][]byte{announcement}, Fence: fence, Generation: bounds.Generation})
 	if err != nil {
 		return Term{}, err
@@ -41,6 +41,6 @@ func (l *Log) Lead(ctx context.Context, announcement []byte) (Term, error) {
 	if term.Start, err = w.Append(ctx, Batch{Fence: term.Fence, Generation: term.Generation}); err != nil {
 		return Term{}, err
 	}
-	l.terms.won(bounds.LogId, term)
+	l.client.terms.won(l.name, bounds.LogId, term)
 	return term, nil
 }

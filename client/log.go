@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -15,11 +14,10 @@ type Log struct {
 	client *Client
 	name   string
 	id     uint64 // See [Log.Only].
-	shared func() *Writer
+	shared sharedWriter
 	checks tailChecks
 	moving atomic.Pointer[api.Move] // See [Log.Moving].
 	closed *closedWriters           // shared with the handles that Only makes
-	terms  *terms                   // likewise
 
 	readRetries, appendRetries retryBudget
 }
@@ -30,19 +28,15 @@ func (l *Log) Name() string { return l.name }
 // Only returns a handle that keeps to the log whose ID [Log.Bounds] gave. Once that log is deleted, its reads,
 // its writers, [Log.Lead], and its changes of trims, cursors, fences and policies fail with [ErrNoSuchLog], even if another log has the name.
 // Use it wherever a position comes from an earlier call. Its other calls still go by the name.
-func (l *Log) Only(id uint64) *Log { return newLog(l.client, l.name, id, l.closed, l.terms) }
-
-func newLog(c *Client, name string, id uint64, closed *closedWriters, terms *terms) *Log {
-	l := &Log{client: c, name: name, id: id, closed: closed, terms: terms}
-	l.shared = sync.OnceValue(func() *Writer { return l.NewWriter(Independent()) })
-	return l
+func (l *Log) Only(id uint64) *Log {
+	return &Log{client: l.client, name: l.name, id: id, closed: l.closed}
 }
 
 // Append appends the entries as one atomic batch, and returns the position of
 // the first once they are durable. It is [Writer.Append] on an [Independent] writer
 // that all callers share, so concurrent appends travel together.
 func (l *Log) Append(ctx context.Context, entries ...[]byte) (uint64, error) {
-	return l.shared().Append(ctx, Batch{Entries: entries})
+	return l.shared.append(ctx, l, Batch{Entries: entries})
 }
 
 // Trim discards the entries before a position, and returns the trim point. That

@@ -130,7 +130,7 @@ func (s *appendStream) next() (request appendRequest, ok bool) {
 	request.batches, request.sequence = q.take(mayBegin)
 	for _, b := range request.batches {
 		if b.attempts == 1 {
-			b.foreignTerm = b.fence > 0 && b.fence < w.log.terms.leastFence(w.logID, b.generation)
+			b.foreignTerm = b.fence > 0 && b.fence < w.log.client.terms.leastFence(w.log.name, w.logID, b.generation)
 		}
 		stamps.In(stamps.Sent, *b.encoded)
 	}

@@ -15,27 +15,32 @@ const noGeneration = math.MaxUint64
 // came from. Any other log is sent the batch with noGeneration, and fails it in its turn, as it would any deposed leader's.
 type terms struct {
 	mu      sync.Mutex
-	highest map[uint64]wonTerm // by generation
+	highest map[namedGeneration]wonTerm
+}
+
+type namedGeneration struct {
+	log        string
+	generation uint64
 }
 
 type wonTerm struct{ logID, fence uint64 }
 
-func (t *terms) won(logID uint64, term Term) {
+func (t *terms) won(log string, logID uint64, term Term) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.highest == nil {
-		t.highest = map[uint64]wonTerm{}
+		t.highest = map[namedGeneration]wonTerm{}
 	}
-	if term.Fence > t.highest[term.Generation].fence {
-		t.highest[term.Generation] = wonTerm{logID, term.Fence}
+	if key := (namedGeneration{log, term.Generation}); term.Fence > t.highest[key].fence {
+		t.highest[key] = wonTerm{logID, term.Fence}
 	}
 }
 
 // leastFence is the lowest fence that cannot be that of a term in another log. It is zero if there was no such term.
-func (t *terms) leastFence(logID, generation uint64) uint64 {
+func (t *terms) leastFence(log string, logID, generation uint64) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if term, ok := t.highest[generation]; ok && term.logID != logID {
+	if term, ok := t.highest[namedGeneration{log, generation}]; ok && term.logID != logID {
 		return max(term.fence, term.fence+1)
 	}
 	return 0
