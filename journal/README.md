@@ -322,6 +322,9 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`accept-loss` says that positions are lost, and the log then finds its end](bugs/loss-that-is-not-made.md) | Found by a tester, a wrong answer | Fixed |
 | [`accept-loss` does not say that an archive is only out of reach](bugs/dry-run-hides-unreachable-archive.md) | Found by a tester, a wrong answer | Fixed |
 | [An upgraded log keeps the fast commit rule](bugs/upgraded-log-keeps-fast.md) | Found in a review, a loss | Fixed |
+| [The Go client keeps a writer for every log](bugs/idle-logs-keep-writers.md) | Found in a review, a leak | Fixed |
+| [Brackets in a data directory's name stop a restart](bugs/path-taken-for-pattern.md) | Found in a review, an outage | Fixed |
+| [A token's file from Windows looks like an outage](bugs/token-file-from-windows.md) | Found in a review, a misleading error | Fixed |
 | [A lost or trimmed position hides a fork](bugs/gap-hides-fork.md) | Found by a tester, a wrong answer | Fixed |
 | [A trimmed copy tells a reader of its source of a fork that never was](bugs/trimmed-copy-says-forked.md) | Found by a model testing standbys, a wrong answer | Fixed |
 | [0.2.0 serves wrong entries from a newer archive](bugs/old-build-misreads-archive.md) | Found by a model testing a fix, a wrong answer | Fixed |

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"io/fs"
 	"math/rand/v2"
 	"net/url"
 	"os"
@@ -35,10 +36,10 @@ func (n *nemesis) damageArchive(rng *rand.Rand) (string, func()) {
 	dir := n.archiveDirs()[n.Seed%2]
 	stopDamaging := repeat(rng, 1, func(ctx context.Context, rng *rand.Rand) {
 		// Errors mean that the cluster has deleted the object meanwhile.
-		if objects, _ := filepath.Glob(filepath.Join(dir, "[0-9a-f]*", "*")); len(objects) > 0 && oneIn(rng, 2) {
-			_ = os.Remove(oneOf(rng, objects))
+		if objects, _ := fs.Glob(os.DirFS(dir), "[0-9a-f]*/*"); len(objects) > 0 && oneIn(rng, 2) {
+			_ = os.Remove(filepath.Join(dir, oneOf(rng, objects)))
 		} else if len(objects) > 0 {
-			overwrite(oneOf(rng, objects), rng)
+			overwrite(filepath.Join(dir, oneOf(rng, objects)), rng)
 		}
 		sleep.For(ctx, between(rng, 50*time.Millisecond, 500*time.Millisecond))
 	})

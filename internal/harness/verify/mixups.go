@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -167,7 +168,7 @@ func (n *nemesis) mixWith(spares *localcluster.Cluster, namesake *localcluster.P
 func (n *nemesis) restoreAndDelete(spares *localcluster.Cluster) error {
 	spares.Kill()
 	for began := n.now(); n.now()-began < mixUpLasts; time.Sleep(50 * time.Millisecond) {
-		if archived, _ := filepath.Glob(filepath.Join(n.archiveDirs()[0], "*", "*.index")); len(archived) > 0 {
+		if archived, _ := fs.Glob(os.DirFS(n.archiveDirs()[0]), "*/*.index"); len(archived) > 0 {
 			break
 		}
 	}

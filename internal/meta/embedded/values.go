@@ -2,7 +2,6 @@ package embedded
 
 import (
 	"errors"
-	"path/filepath"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -20,11 +19,11 @@ import (
 // The database lags behind what was acknowledged, so the values of the write-ahead log follow those of the database.
 // Some therefore come twice, and some were never committed or have been deleted. A value is valid only during its visit.
 func ReadValues(dir string, visit func([]byte)) error {
-	logs, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal"))
-	if len(logs) == 0 {
-		return nil
+	logs, err := listLogs(dir)
+	if err != nil || len(logs) == 0 {
+		return err
 	}
-	err := readDatabase(datadir.ToBackendFileName(dir), visit)
+	err = readDatabase(datadir.ToBackendFileName(dir), visit)
 	for _, path := range logs {
 		_, failure := readLog(path, func(record *walpb.Record) {
 			request := new(pb.InternalRaftRequest)

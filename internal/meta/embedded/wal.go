@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"google.golang.org/protobuf/proto"
@@ -32,9 +33,27 @@ func (m *Member) Synced(ctx context.Context) (index uint64, err error) {
 	return index, err
 }
 
+// listLogs returns the paths of the files of the write-ahead log in a member's directory, oldest first.
+func listLogs(dir string) (paths []string, _ error) {
+	dir = datadir.ToWALDir(dir)
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, file := range files {
+		if filepath.Ext(file.Name()) == ".wal" {
+			paths = append(paths, filepath.Join(dir, file.Name()))
+		}
+	}
+	return paths, err
+}
+
 // ReadPosition returns how far the member with the data in a directory had got.
 func ReadPosition(dir string) (p Position, _ error) {
-	logs, _ := filepath.Glob(filepath.Join(dir, "member", "wal", "*.wal"))
+	logs, err := listLogs(dir)
+	if err != nil {
+		return p, err
+	}
 	for _, path := range slices.Backward(logs) {
 		var last, snapshot EntryID
 		_, err := readLog(path, func(record *walpb.Record) {
@@ -63,8 +82,10 @@ var ErrOlderCopy = errors.New("its data is an older copy")
 // CheckLog fails unless a directory has the write-ahead log of the member with an ID, up to an index. etcd would
 // take a missing log for a new member's, vote from an older copy of one, and run as whichever member wrote it.
 func CheckLog(dir string, id, synced uint64) error {
-	logs, _ := filepath.Glob(filepath.Join(dir, "member", "wal", "*.wal"))
-	if len(logs) == 0 {
+	logs, err := listLogs(dir)
+	if err != nil {
+		return err
+	} else if len(logs) == 0 {
 		return errors.New("its data is gone")
 	}
 	path := logs[len(logs)-1]
