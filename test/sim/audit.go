@@ -80,6 +80,7 @@ func newAuditor(w *world) *auditor {
 	a.corrupted, a.moved = map[stripeOf][]string{}, map[uint64]bool{}
 	a.watchStore()
 	w.watchRelays()
+	w.watchBusyLoops()
 	w.net.addRule(func(m *message) bool {
 		w.reachIf(Repaired, m.method == "quorum.repair")
 		return false

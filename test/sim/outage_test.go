@@ -3,7 +3,6 @@ package sim
 import (
 	"flag"
 	"io"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -25,7 +24,7 @@ func TestCombinationsOfDeathsAndRestarts(t *testing.T) {
 		workers.Go(func() {
 			for !t.Failed() {
 				seed := seed.Add(1)
-				if !drawPlan(rand.New(rand.NewPCG(seed, 0))).Combination {
+				if p, _ := planOf(seed); !p.Combination {
 					continue
 				}
 				if taken.Add(1) > *combinationsFlag {

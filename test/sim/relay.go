@@ -28,7 +28,9 @@ func relayRepeats(w *world, _ *machine) (undo func()) {
 
 // overtakes reports whether a message need not wait for those before it. A run in which replicas relay
 // stands for a heavy load, at which the mesh deals such frames over several connections.
-func (n *network) overtakes(m *message) bool { return n.w.plan.Relaying && m.frame.Lane == rpc.Spread }
+func (n *network) overtakes(m *message) bool {
+	return (n.w.plan.Relaying || n.w.plan.RelayAbove > 0) && m.frame.Lane == rpc.Spread
+}
 
 // watchRelays reaches the rare events of relaying, and of a replica that is late.
 func (w *world) watchRelays() {

@@ -42,9 +42,12 @@ func Run(seed uint64, out io.Writer, detail Detail) Result { return run(seed, 0,
 
 // run is Run with a plan that loses the metadata store at least so many times.
 func run(seed uint64, restores int, out io.Writer, detail Detail) Result {
-	random := rand.New(rand.NewPCG(seed, 0))
-	p := drawPlan(random)
+	p, random := planOf(seed)
 	p.Restores = max(p.Restores, restores)
+	return p.run(random, out, detail)
+}
+
+func (p plan) run(random *rand.Rand, out io.Writer, detail Detail) Result {
 	w := newWorld(p, random, tracer{out, detail})
 	w.tracef(Outline, "plan", "%+v", w.plan)
 	return w.play(func() { w.await(w.outside.loop.Go(w.direct)) })

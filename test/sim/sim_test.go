@@ -19,14 +19,25 @@ var (
 	seedsFlag  = flag.Uint64("seeds", 20, "how many seeds to sweep")
 	detailFlag = flag.Int("trace-level", int(Outline), "how much a trace tells, from 0 to 4")
 	lossesFlag = flag.Int("restores", 0, "lose the metadata store at least so many times in each seed")
+	limitFlag  = flag.Uint64("max-failures", 5, "after how many failed seeds a sweep stops")
 )
 
 const (
 	// markedSeeds is how many seeds must reach every rare event.
 	markedSeeds = 2000
-	// A sweep stops after maxFailures.
-	maxFailures = 5
+	// A sweep adds a seed with busy loops for each of its own that is a multiple of busyEvery.
+	busyEvery = 4
 )
+
+// sweptSeeds lists the seeds that the flags ask for, and those with busy loops that go with them.
+func sweptSeeds() (seeds []uint64) {
+	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
+		if seeds = append(seeds, seed); seed%busyEvery == 0 && seed < firstBusySeed {
+			seeds = append(seeds, firstBusySeed+seed)
+		}
+	}
+	return seeds
+}
 
 func TestSeeds(t *testing.T) {
 	if *seedFlag != 0 {
@@ -38,6 +49,7 @@ func TestSeeds(t *testing.T) {
 	// A run's heap is a few megabytes, so without ballast most of the time would go to collecting it.
 	defer runtime.KeepAlive(make([]byte, (100+25*runtime.GOMAXPROCS(0))<<20))
 
+	swept := sweptSeeds()
 	var (
 		mu                       sync.Mutex
 		times, seeds             = map[RareEvent]int{}, map[RareEvent]int{}
@@ -49,8 +61,8 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := taken.Add(1); n <= *seedsFlag && failed.Load() < maxFailures; n = taken.Add(1) {
-				seed := *firstFlag + n - 1
+			for n := taken.Add(1); n <= uint64(len(swept)) && failed.Load() < *limitFlag; n = taken.Add(1) {
+				seed := swept[n-1]
 				result := run(seed, *lossesFlag, io.Discard, Silent)
 				mu.Lock()
 				if len(result.Violations) > 0 {
@@ -70,11 +82,11 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if failed.Load() >= maxFailures {
+	if failed.Load() >= *limitFlag {
 		return
 	}
 
-	t.Logf("%d seeds simulated %v; the slowest recovery, of seed %d, took %v", *seedsFlag, simulated.Round(time.Second), worstSeed, worstRecovery.Round(time.Millisecond))
+	t.Logf("%d seeds simulated %v; the slowest recovery, of seed %d, took %v", len(swept), simulated.Round(time.Second), worstSeed, worstRecovery.Round(time.Millisecond))
 	t.Logf("with faults held in place, the longest wait for service was %v", worstOutage.Round(time.Millisecond))
 	for _, m := range rareEvents {
 		t.Logf("%9d times in %6d seeds: %s", times[m], seeds[m], m)
@@ -86,7 +98,11 @@ func TestSeeds(t *testing.T) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
+	var seeds []uint64
 	for seed := *firstFlag; seed < *firstFlag+max(*seedsFlag/200, 2); seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range append(seeds, firstBusySeed+1, firstBusySeed+2) {
 		var first, second bytes.Buffer
 		traced := Run(seed, &first, Everything)
 		Run(seed, &second, Everything)
