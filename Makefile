@@ -160,6 +160,9 @@ SEEDS ?= 2000
 sim: ## Simulate SEEDS clusters under faults, and say which rare events they reached.
 	go -C test test ./sim -v -timeout 0 -run 'TestSeeds|TestASeedReplaysExactly' -seeds $(SEEDS)
 
+sweep: ## Run the random tests with fresh seeds. Try ARGS=simulator SEEDS=20000.
+	tools/sweep.sh $(ARGS)
+
 FIRST   ?= $(shell date +%s)
 STORIES ?= 50
 

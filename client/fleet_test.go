@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 // These tests are of what thousands of clients do to a cluster together, in virtual time.
@@ -96,7 +96,7 @@ func TestAPauseOfTheWholeClusterCostsEachClientThreeConnectionsAtMost(t *testing
 				var callers sync.WaitGroup
 				for i, m := range fleet {
 					callers.Go(func() {
-						time.Sleep(rand.N(time.Second))
+						time.Sleep(randtest.N(time.Second))
 						insist(t.Context(), m.log, 500*ms, abandoning[kinds[i%len(kinds)]])
 					})
 				}

@@ -19,6 +19,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 // withEitherSecurity runs a test in the clear and through TLS, with a client whose connections are wrapped as it likes.
@@ -160,6 +161,7 @@ func TestSendsThatEachExpectTheTailWhichTheLastLeavesShareAToken(t *testing.T) {
 }
 
 func TestAResponseIsDecodedAsTheGeneratedCodeWould(t *testing.T) {
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		sent := &api.AppendStreamResponse{SequencerEndpoint: rapid.SampledFrom([]string{"", "", "a:1"}).Draw(t, "sequencer")}
 		for _, position := range rapid.SliceOf(rapid.Uint64()).Draw(t, "positions") {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"testing"
 
@@ -15,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -111,24 +111,24 @@ func TestSkipsAmidContendingAttemptsChangeNoOutcome(t *testing.T) {
 
 // contend compares or reads a revision near the present one, and may compact.
 func contend(t *testing.T, c *clientv3.Client, outcome string) {
-	ctx, key := testContext(t), fmt.Sprint("key", rand.N(3))
+	ctx, key := testContext(t), fmt.Sprint("key", randtest.N(3))
 	seen, err := c.Get(ctx, key)
 	if !assert.NoError(t, err) {
 		return
 	}
-	near := func() int64 { return max(1, seen.Header.Revision-2+rand.Int64N(10)) }
-	target := []func(string) clientv3.Cmp{clientv3.ModRevision, clientv3.CreateRevision}[rand.N(2)](key)
-	if rand.N(3) == 0 {
+	near := func() int64 { return max(1, seen.Header.Revision-2+randtest.N[int64](10)) }
+	target := []func(string) clientv3.Cmp{clientv3.ModRevision, clientv3.CreateRevision}[randtest.N(2)](key)
+	if randtest.N(3) == 0 {
 		target = clientv3.ModRevision("key").WithPrefix()
 	}
-	then := []clientv3.Op{clientv3.OpPut(outcome, "held"), []clientv3.Op{clientv3.OpPut(key, outcome), clientv3.OpDelete(key)}[rand.N(2)]}
-	if rand.N(2) == 0 {
+	then := []clientv3.Op{clientv3.OpPut(outcome, "held"), []clientv3.Op{clientv3.OpPut(key, outcome), clientv3.OpDelete(key)}[randtest.N(2)]}
+	if randtest.N(2) == 0 {
 		then = append(then, clientv3.OpGet(key, clientv3.WithRev(near())))
 	}
 	refused := func(err error) bool {
 		return errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev)
 	}
-	resp, err := c.Txn(ctx).If(clientv3.Compare(target, []string{"=", "!=", "<", ">"}[rand.N(4)], near())).Then(then...).Else(clientv3.OpPut(outcome, "failed")).Commit()
+	resp, err := c.Txn(ctx).If(clientv3.Compare(target, []string{"=", "!=", "<", ">"}[randtest.N(4)], near())).Then(then...).Else(clientv3.OpPut(outcome, "failed")).Commit()
 	noted, lookErr := c.Get(ctx, outcome)
 	switch {
 	case !assert.NoError(t, lookErr):

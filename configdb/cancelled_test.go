@@ -2,7 +2,6 @@ package configdb
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
@@ -16,6 +15,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
+
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 type largeAnswers struct{ pb.UnimplementedKVServer }
@@ -43,7 +44,7 @@ func TestCancelledCallsKeepNoRoomWhileTheirConnectionLasts(t *testing.T) {
 		callers.Go(func() {
 			for range 2000 {
 				ctx, cancel := context.WithCancel(t.Context())
-				time.AfterFunc(rand.N(300*time.Microsecond), cancel)
+				time.AfterFunc(randtest.N(300*time.Microsecond), cancel)
 				_, _ = pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{})
 			}
 		})

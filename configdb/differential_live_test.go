@@ -33,10 +33,12 @@ import (
 
 func TestAnswersAsEtcdDoesThroughRestartsAndOpenWatches(t *testing.T) {
 	t.Parallel()
-	seed := *seed
-	if seed == 0 {
-		seed = rand.Uint64()
+	for _, seed := range seeds(1) {
+		answersAsEtcdDoesThroughRestarts(t, seed)
 	}
+}
+
+func answersAsEtcdDoesThroughRestarts(t *testing.T, seed uint64) {
 	t.Logf("-seed %d", seed)
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), revision: 1}
 	ctx, etcd := t.Context(), connect(t, startEtcd(t))

@@ -22,10 +22,11 @@ import (
 	"google.golang.org/protobuf/testing/protocmp"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 var (
-	seed     = flag.Uint64("seed", 0, "the seed of the random requests; by default a new one")
+	seed     = flag.Uint64("seed", 0, "the seed of the random requests, in place of the usual ones")
 	requests = flag.Int("requests", 2000, "how many random requests to compare with etcd")
 )
 
@@ -58,11 +59,21 @@ var sameAnswer = cmp.Options{
 // errors and the events must be the same.
 func TestAnswersAsEtcdDoes(t *testing.T) {
 	t.Parallel()
-	g := generator{revision: 1}
-	seed := *seed
-	if seed == 0 {
-		seed = rand.Uint64()
+	for _, seed := range seeds(1, 9025009905503532322) { // The second draws a watch response of 6.8 MB.
+		answersAsEtcdDoes(t, seed)
 	}
+}
+
+// seeds returns the one of the flag, or else the usual ones.
+func seeds(usual ...uint64) []uint64 {
+	if *seed != 0 {
+		return []uint64{*seed}
+	}
+	return randtest.Seeds(usual...)
+}
+
+func answersAsEtcdDoes(t *testing.T, seed uint64) {
+	g := generator{revision: 1}
 	g.Rand = rand.New(rand.NewPCG(seed, 0))
 	t.Logf("-seed %d", seed)
 

@@ -21,6 +21,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/configdb"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -33,7 +34,7 @@ func runTool(t *testing.T, name string, args ...string) {
 
 // scribble makes the same writes in each database.
 func scribble(t *testing.T, firstLease int64, databases ...*clientv3.Client) (revision int64) {
-	ctx, seed := testContext(t), rand.Uint64()
+	ctx, seed := testContext(t), randtest.Uint64()
 	for _, c := range databases {
 		random := rand.New(rand.NewPCG(seed, 0))
 		for id := range int64(3) {

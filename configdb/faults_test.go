@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -26,6 +25,7 @@ import (
 	"github.com/switchyard-log/switchyard/blob/blobtest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 var rounds = flag.Int("rounds", 2, "how many times to go through the faults")
@@ -103,9 +103,9 @@ func TestLinearizableThroughFaults(t *testing.T) {
 	for round := range *rounds {
 		must(log.Swap(testContext(t), &api.Layout{Protocol: []string{"etcd", "quorum"}[round%2]}))(t)
 		progress()
-		kill(sequencer(), func() { kill(replicas[rand.N(3)], overtake) })
+		kill(sequencer(), func() { kill(replicas[randtest.N(3)], overtake) })
 		freeze(sequencer(), progress)
-		freeze(replicas[rand.N(3)], overtake)
+		freeze(replicas[randtest.N(3)], overtake)
 	}
 	stop()
 	clients.Wait()
@@ -204,8 +204,8 @@ func (h *history) answered() int {
 func (h *history) run(ctx context.Context, id int, kv pb.KVClient) {
 	seen := map[string]string{}
 	for n := 0; ctx.Err() == nil; n++ {
-		c := call{key: fmt.Sprint("key", rand.N(3))}
-		if kind := rand.N(4); kind >= 2 {
+		c := call{key: fmt.Sprint("key", randtest.N(3))}
+		if kind := randtest.N(4); kind >= 2 {
 			c.write = fmt.Sprint(id, "/", n)
 			if kind == 3 && seen[c.key] != "" {
 				c.expect = new(seen[c.key])

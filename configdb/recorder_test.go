@@ -36,12 +36,13 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 var (
 	recordFor  = flag.Duration("record", 30*time.Second, "how long the recorder's faults go on")
-	recordSeed = flag.Uint64("record-seed", 0, "the seed of the recorder's faults; by default a new one")
+	recordSeed = flag.Uint64("record-seed", 0, "the seed of the recorder's faults, in place of the usual one")
 )
 
 func TestRecordedHistoriesThroughFaults(t *testing.T) {
@@ -119,7 +120,7 @@ func (r *recorder) connect(i int) *clientv3.Client {
 func (r *recorder) run() {
 	seed := *recordSeed
 	if seed == 0 {
-		seed = rand.Uint64()
+		seed = randtest.Seed()
 	}
 	r.Logf("-record-seed %d", seed)
 	r.began = time.Now()
@@ -210,11 +211,11 @@ func insist[T any](t *testing.T, call func(context.Context) (T, error)) T {
 // call is one client of keys. Those under r/ are registers, and those under m/ change together.
 func (r *recorder) call(ctx context.Context, id int, c *clientv3.Client) {
 	modified, newest := map[string]int64{}, int64(1)
-	for n := 0; sleep.For(ctx, rand.N(10*time.Millisecond)); n++ {
-		register, pair := fmt.Sprint("r/", rand.N(4)), rand.Perm(8)
+	for n := 0; sleep.For(ctx, randtest.N(10*time.Millisecond)); n++ {
+		register, pair := fmt.Sprint("r/", randtest.N(4)), randtest.Perm(8)
 		call := recordedCall{client: id, pinned: id < len(r.replicas), value: fmt.Sprint(id, "/", n), read: register}
 		several := []string{fmt.Sprint("m/", pair[0]), fmt.Sprint("m/", pair[1])}
-		switch kind := rand.N(100); {
+		switch kind := randtest.N(100); {
 		case kind < 25:
 		case kind < 45:
 			call.puts = []string{register}
@@ -227,14 +228,14 @@ func (r *recorder) call(ctx context.Context, id int, c *clientv3.Client) {
 		case kind < 80:
 			call.read, call.readEnd, call.serializable = "m/", "r0", true
 		case kind < 84:
-			call.read, call.readEnd, call.at = "m/", "r0", max(1, newest-rand.Int64N(600))
+			call.read, call.readEnd, call.at = "m/", "r0", max(1, newest-randtest.N[int64](600))
 		case kind < 96:
 			call.read, call.readEnd, call.guard, call.guardRevision, call.puts = "m/", "m0", several[0], modified[several[0]], several
 		default:
 			call.read, call.readEnd, call.guard, call.puts, call.del, call.delEnd = "m/", "m0", "absent", []string{"m/9"}, "m/2", "m/6"
 		}
 		// A call that is given up early leaves its write on its way.
-		patience := []time.Duration{3 * time.Millisecond, time.Second, 10 * time.Second, 10 * time.Second}[min(rand.N(40), 1+rand.N(3))]
+		patience := []time.Duration{3 * time.Millisecond, time.Second, 10 * time.Second, 10 * time.Second}[min(randtest.N(40), 1+randtest.N(3))]
 		bounded, cancel := context.WithTimeout(r.Context(), patience)
 		call.began = r.now()
 		err := call.make(bounded, c)
@@ -253,7 +254,7 @@ func (r *recorder) call(ctx context.Context, id int, c *clientv3.Client) {
 
 func (call *recordedCall) make(ctx context.Context, c *clientv3.Client) error {
 	value := call.value
-	if len(call.puts) == 1 && rand.N(400) == 0 { // It goes through the log in parts.
+	if len(call.puts) == 1 && randtest.N(400) == 0 { // It goes through the log in parts.
 		value += "|" + strings.Repeat("x", 1200<<10)
 	}
 	options := []clientv3.OpOption{clientv3.WithRange(call.readEnd), clientv3.WithRev(call.at)}
@@ -336,7 +337,7 @@ func (r *recorder) compact(ctx context.Context, c *clientv3.Client) {
 // listAndWatch keeps a cache, as a service does, and starts afresh now and then.
 func (r *recorder) listAndWatch(ctx context.Context, c *clientv3.Client) {
 	for r.final.Load() == 0 && ctx.Err() == nil {
-		span := [][2]string{{"r/0", ""}, {"m/", "m0"}, {"l/", "r/2"}, {"m/9", ""}, {"door/", "door0"}}[rand.N(5)]
+		span := [][2]string{{"r/0", ""}, {"m/", "m0"}, {"l/", "r/2"}, {"m/9", ""}, {"door/", "door0"}}[randtest.N(5)]
 		listing, cancel := context.WithTimeout(ctx, 5*time.Second)
 		list, err := c.Get(listing, span[0], clientv3.WithRange(span[1]), clientv3.WithCountOnly())
 		cancel()
@@ -347,7 +348,7 @@ func (r *recorder) listAndWatch(ctx context.Context, c *clientv3.Client) {
 		w := recordedWatch{key: span[0], end: span[1], start: list.Header.Revision + 1}
 		watching, cancel := context.WithCancel(ctx)
 		responses := c.Watch(watching, w.key, clientv3.WithRange(w.end), clientv3.WithRev(w.start), clientv3.WithPrevKV(), clientv3.WithProgressNotify(), clientv3.WithFragment())
-		until, asking := time.Now().Add(rand.N(15*time.Second)), time.NewTicker(200*time.Millisecond)
+		until, asking := time.Now().Add(randtest.N(15*time.Second)), time.NewTicker(200*time.Millisecond)
 		for reached := int64(0); ctx.Err() == nil && !w.overtaken; {
 			if final := r.final.Load(); final != 0 && reached >= final || final == 0 && time.Now().After(until) {
 				break
@@ -387,12 +388,12 @@ func (r *recorder) listAndWatch(ctx context.Context, c *clientv3.Client) {
 func (r *recorder) lease(ctx context.Context, id int, c *clientv3.Client) {
 	for n := 0; sleep.For(ctx, 50*time.Millisecond); n++ {
 		bounded, cancel := context.WithTimeout(r.Context(), 8*time.Second)
-		l := recordedLease{key: fmt.Sprint("l/", id, "/", n), ttl: time.Duration(2+rand.N(2)) * time.Second, sent: r.now()}
+		l := recordedLease{key: fmt.Sprint("l/", id, "/", n), ttl: time.Duration(2+randtest.N(2)) * time.Second, sent: r.now()}
 		grant, err := c.Grant(bounded, int64(l.ttl.Seconds()))
 		if err == nil {
 			_, err = c.Put(bounded, l.key, "", clientv3.WithLease(grant.ID))
 		}
-		for renewals := rand.N(3); err == nil && renewals > 0 && sleep.For(ctx, rand.N(l.ttl*11/10)); renewals-- {
+		for renewals := randtest.N(3); err == nil && renewals > 0 && sleep.For(ctx, randtest.N(l.ttl*11/10)); renewals-- {
 			sent := r.now()
 			if _, err = c.KeepAliveOnce(bounded, grant.ID); err == nil {
 				l.sent = sent
@@ -434,7 +435,9 @@ const recordedLocks = 8
 // contend is a session that takes a lock several times under one lease. It gives calls up, and tries again at any replica.
 // An Unlock without an answer may yet be applied, so it ends the session.
 func (r *recorder) contend(ctx context.Context, name string, each []*clientv3.Client, all *clientv3.Client) {
-	anywhere := func() v3lockpb.LockClient { return v3lockpb.NewLockClient(each[rand.N(len(each))].ActiveConnection()) }
+	anywhere := func() v3lockpb.LockClient {
+		return v3lockpb.NewLockClient(each[randtest.N(len(each))].ActiveConnection())
+	}
 	for sleep.For(ctx, 20*time.Millisecond) {
 		bounded, cancel := context.WithTimeout(ctx, 3*time.Second)
 		grant, err := all.Grant(bounded, 3600)
@@ -443,7 +446,7 @@ func (r *recorder) contend(ctx context.Context, name string, each []*clientv3.Cl
 			continue
 		}
 		for tries := 0; tries < 20 && err == nil && sleep.For(ctx, 20*time.Millisecond); tries++ {
-			bounded, cancel := context.WithTimeout(ctx, []time.Duration{3 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second}[rand.N(3)])
+			bounded, cancel := context.WithTimeout(ctx, []time.Duration{3 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second}[randtest.N(3)])
 			held, refused := anywhere().Lock(bounded, &v3lockpb.LockRequest{Name: []byte(name), Lease: int64(grant.ID)})
 			cancel()
 			if refused == nil {
@@ -459,7 +462,7 @@ func (r *recorder) contend(ctx context.Context, name string, each []*clientv3.Cl
 
 func (r *recorder) hold(name string, longest time.Duration) {
 	held := [2]time.Duration{r.now()}
-	time.Sleep(rand.N(longest))
+	time.Sleep(randtest.N(longest))
 	held[1] = r.now()
 	r.note(func() { r.holds[name] = append(r.holds[name], held) })
 }

@@ -188,6 +188,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Clients under faults](clients-under-faults.md) | The shipped client, through bad links, idleness and the deletion of its log |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
 | [A shorter test suite](test-tiers.md) | What only computes runs beside the clusters, and three failures by chance had three causes |
+| [Fixed seeds, and a sweep](seeds.md) | Seeds with busy loops, and the plan of every seed that has failed |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
 
 | Records of runs | |
@@ -555,6 +556,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A live disk that joins a rehearsal deletes what it wrote last](bugs/late-disk-deletes-its-end-in-rehearsal.md) | Found in a review, a loss | Fixed |
 | [With an own etcd, restored live disks join a rehearsal that has stopped](bugs/live-disks-take-rehearsals-keys.md) | Found in a review, leading to a loss | Fixed |
 | [A restore from all the live disks calls their own backup or archive detached](bugs/own-inputs-called-detached.md) | Found by the simulator and in a review, an outage | Fixed |
+| [With two machines of three missing, a restore's question about its backup comes and goes](bugs/restore-question-flickers.md) | Found by the simulator, an outage | **Open** |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
 | [A log waits for `node vouch` though a majority is up on intact disks](bugs/restart-beside-dead-node.md) | Found by a model testing the core, an outage | **Partly fixed** |
 | [A swap of a log with `--retain-bytes` can outlast the command's timeout](bugs/swap-waits-for-checkpoint.md) | Found by a model reviewing the code, a stall | Fixed |

@@ -25,6 +25,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 	"github.com/switchyard-log/switchyard/node"
 	"github.com/switchyard-log/switchyard/replica"
@@ -33,7 +34,7 @@ import (
 
 var (
 	rounds = flag.Int("rounds", 1, "how many times TestChaos goes through its faults")
-	seed   = flag.Uint64("seed", 0, "what fixes their order and their victims; by default random")
+	seed   = flag.Uint64("seed", 0, "what fixes their order and their victims, in place of the usual seed")
 )
 
 // Four replicas, of which two keep their state on disk, take proposals and reads over
@@ -115,7 +116,7 @@ func startChaos(t *testing.T) *chaos {
 	c := &chaos{witness: newWitness(t), store: t.TempDir(), dirs: map[string]string{}}
 	chosen := *seed
 	if chosen == 0 {
-		chosen = rand.Uint64()
+		chosen = randtest.Seed()
 	}
 	t.Log("-seed", chosen)
 	c.random = rand.New(rand.NewPCG(chosen, 0))
@@ -177,7 +178,7 @@ func (c *chaos) live(s *slot) error {
 	if s.stored != nil {
 		if machine, l = s.stored, s.stored.chaosMachine; s.wipe.Swap(false) {
 			s.stored.Reset()
-		} else if rand.N(3) == 0 {
+		} else if randtest.N(3) == 0 {
 			s.stored.losePower()
 		}
 	}
@@ -196,13 +197,13 @@ func (c *chaos) live(s *slot) error {
 	}()
 	defer r.Close()
 
-	alive, end := context.WithTimeout(c.load, rand.N(6*time.Second))
+	alive, end := context.WithTimeout(c.load, randtest.N(6*time.Second))
 	defer end()
 	var callers sync.WaitGroup
 	for range 3 {
 		callers.Go(func() {
 			id := c.callers.Add(1) << 32
-			for sleep.For(alive, rand.N(10*time.Millisecond)) && !s.down.Load() && r.Err() == nil {
+			for sleep.For(alive, randtest.N(10*time.Millisecond)) && !s.down.Load() && r.Err() == nil {
 				id++
 				c.call(alive, s, this, id)
 			}
@@ -214,7 +215,7 @@ func (c *chaos) live(s *slot) error {
 }
 
 func (c *chaos) call(ctx context.Context, s *slot, r *life, id uint64) {
-	ctx, cancel := context.WithTimeout(ctx, rand.N(300*time.Millisecond))
+	ctx, cancel := context.WithTimeout(ctx, randtest.N(300*time.Millisecond))
 	defer cancel()
 	w, floor, silenced := c.witness, c.witness.floor(), s.silenced.Load()
 	judge := func(a answer, err error, right func()) {
@@ -248,7 +249,7 @@ func (c *chaos) call(ctx context.Context, s *slot, r *life, id uint64) {
 
 // readBehindACursor is a slow reader, which the replicas' trims must never overtake.
 func (c *chaos) readBehindACursor() {
-	for next := uint64(0); sleep.For(c.load, rand.N(300*time.Millisecond)); {
+	for next := uint64(0); sleep.For(c.load, randtest.N(300*time.Millisecond)); {
 		for e, err := range c.config.Log.Read(c.load, client.From(next)) {
 			if lost, _ := errors.AsType[*api.Error](err); errors.Is(err, client.ErrLost) {
 				next = lost.Value

@@ -6,12 +6,12 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -137,7 +137,7 @@ func (s *storedChaosMachine) Apply(batch *replica.Batch[answer]) error {
 	if err := s.chaosMachine.Apply(batch); err != nil {
 		return err
 	}
-	if s.appliedPosition, committed = batch.AppliedPosition(), true; rand.N(50) == 0 {
+	if s.appliedPosition, committed = batch.AppliedPosition(), true; randtest.N(50) == 0 {
 		s.sync()
 	}
 	return nil

@@ -2,12 +2,12 @@ package replica_test
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 // A badLink carries one replica's connections to the nodes. Now and then it breaks
@@ -42,11 +42,11 @@ func (c *badConn) pass(n int) int {
 		time.Sleep(5 * time.Millisecond)
 	}
 	switch {
-	case n == 0 || rand.N(mishapOdds) > 0:
-	case rand.N(2) == 0:
-		return rand.N(n)
+	case n == 0 || randtest.N(mishapOdds) > 0:
+	case randtest.N(2) == 0:
+		return randtest.N(n)
 	default:
-		time.Sleep(rand.N(500 * time.Millisecond))
+		time.Sleep(randtest.N(500 * time.Millisecond))
 	}
 	return n
 }

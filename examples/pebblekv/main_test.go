@@ -98,22 +98,23 @@ func TestReplicasAgreeThroughKillsAndSwaps(t *testing.T) {
 	defer stop()
 	for id := range 8 {
 		clients.Go(func() {
+			random := rand.New(rand.NewPCG(1, uint64(id)))
 			for n := 0; load.Err() == nil; n++ {
-				key, value := fmt.Sprint(id, "/", n), strings.Repeat(strconv.Itoa(rand.Int()), 500)
-				old, ok := replicas[rand.N(3)].call(load, http.MethodPut, key, value)
+				key, value := fmt.Sprint(id, "/", n), strings.Repeat(strconv.Itoa(random.Int()), 500)
+				old, ok := replicas[random.IntN(3)].call(load, http.MethodPut, key, value)
 				if !ok {
 					time.Sleep(5 * time.Millisecond)
 					continue
 				}
 				assert.Empty(t, old, "%s was put twice", key)
 				if n%5 == 0 {
-					if old, ok := replicas[rand.N(3)].call(load, http.MethodDelete, key, ""); ok {
+					if old, ok := replicas[random.IntN(3)].call(load, http.MethodDelete, key, ""); ok {
 						assert.Equal(t, value, old)
 					}
 					continue
 				}
 				acknowledged.Store(key, value)
-				if read, ok := replicas[rand.N(3)].call(load, http.MethodGet, key, ""); ok || strings.HasPrefix(read, "404") {
+				if read, ok := replicas[random.IntN(3)].call(load, http.MethodGet, key, ""); ok || strings.HasPrefix(read, "404") {
 					assert.True(t, read == value, "a read of %s missed its write", key)
 				}
 				answers.Add(1)
@@ -124,9 +125,10 @@ func TestReplicasAgreeThroughKillsAndSwaps(t *testing.T) {
 		target := answers.Load() + n
 		require.Eventually(t, func() bool { return answers.Load() >= target }, testTimeout, time.Millisecond)
 	}
+	random := rand.New(rand.NewPCG(2, 0))
 	for kill := range *kills {
-		progress(rand.N[int64](200))
-		victim := replicas[rand.N(3)]
+		progress(random.Int64N(200))
+		victim := replicas[random.IntN(3)]
 		victim.kill(t)
 		if kill%3 == 2 {
 			require.NoError(t, os.RemoveAll(victim.dir))

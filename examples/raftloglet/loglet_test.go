@@ -3,9 +3,9 @@ package raftloglet_test
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,10 +69,11 @@ func (g *group) stop(servers ...int) (restart func()) {
 func TestConformance(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t)
+	var stopped atomic.Int32 // The two followers take turns.
 	harness := loglettest.Harness{
 		Faults: []loglettest.Fault{
 			{Name: "leader", Inject: func(loglet.Placement) func() { return g.stop(g.leader()) }},
-			{Name: "follower", Inject: func(loglet.Placement) func() { return g.stop((g.leader() + 1 + rand.N(2)) % 3) }},
+			{Name: "follower", Inject: func(loglet.Placement) func() { return g.stop((g.leader() + 1 + int(stopped.Add(1))%2) % 3) }},
 		},
 		Outages: []loglettest.Fault{{Name: "all", Inject: func(loglet.Placement) func() { return g.stop(0, 1, 2) }}},
 	}

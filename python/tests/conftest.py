@@ -19,6 +19,12 @@ import switchyard
 BINARY = Path(__file__).parents[2] / "bin" / "switchyard"
 
 
+@pytest.fixture(autouse=True)
+def fixed_seed() -> None:
+    """Gives each test the same random numbers in every run, unless TEST_SEED names another seed."""
+    random.seed(int(os.environ.get("TEST_SEED") or 1))
+
+
 class Cluster:
     def __init__(self, directory: Path) -> None:
         self.manifest = json.loads((directory / "cluster.json").read_text())
@@ -49,7 +55,7 @@ class Cluster:
 def reserve_ports() -> tuple[int, socket.socket]:
     """Claims 200 ports as the Go tests do, by listening on the last."""
     while True:
-        first = random.randrange(10_000, 32_400, 200)
+        first = random.SystemRandom().randrange(10_000, 32_400, 200)
         with contextlib.suppress(OSError):
             for port in range(first, first + 199):
                 socket.create_server(("127.0.0.1", port)).close()

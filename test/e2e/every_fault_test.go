@@ -13,6 +13,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/harness/verify"
 )
 
@@ -33,7 +34,7 @@ func TestEveryKindOfFaultHasATurn(t *testing.T) {
 			t.Parallel()
 			h, err := verify.Run(t.Context(), verify.Config{
 				Binary: localtest.PlainBinary(t), Dir: t.TempDir(), DiskRig: rig, Progress: t.Output(),
-				Seed: 1, Duration: 10 * time.Minute, MaxOutage: verify.DefaultMaxOutage, Timeout: 2 * time.Minute,
+				Seed: randtest.Seed(), Duration: 10 * time.Minute, MaxOutage: verify.DefaultMaxOutage, Timeout: 2 * time.Minute,
 				Nodes: 5, Rate: 500, Size: 256, Protocols: []string{"quorum", "striped", "etcd"}, Faults: share, InTurn: true,
 			})
 			require.NoError(t, err)

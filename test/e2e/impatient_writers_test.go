@@ -11,7 +11,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -25,6 +24,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
@@ -62,7 +62,7 @@ func TestWritersThatAreReplacedAtEachTimeoutMakeNoStormOfConnections(t *testing.
 			sequence := uint64(0)
 			writer := log.NewWriter(client.Named(name, sequence))
 			defer func() { writer.Close() }()
-			for pause := rand.N(time.Second); sleep.For(ctx, pause); {
+			for pause := randtest.N(time.Second); sleep.For(ctx, pause); {
 				call, cancel := context.WithTimeout(ctx, time.Second/4)
 				_, err := writer.Append(call, client.Batch{Entries: [][]byte{[]byte("x")}})
 				cancel()

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 func numberedKilobyte(position uint64) []byte { return fmt.Appendf(nil, "%01024d", position) }
@@ -34,7 +34,7 @@ func TestOneOldEntryCostsAtMost128KiBOfDiskReads(t *testing.T) {
 	pids, ctx := localcluster.PIDs(c.Nodes()), bounded(t)
 	before := localcluster.BytesRead(pids)
 	for range lookups {
-		position, count := rand.Uint64N(old), 0
+		position, count := randtest.N[uint64](old), 0
 		for entry, err := range log.Read(ctx, client.From(position), client.To(position+1)) {
 			require.NoError(t, err)
 			require.Equal(t, client.Entry{

@@ -10,7 +10,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -26,6 +25,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 // A rudeEntry names an entry by its stream and its place there. Its bytes follow from that and its size.
@@ -55,7 +55,7 @@ func (r *rudeStreams) answers() int {
 
 // visit makes one append stream, and ends it in a random way.
 func (r *rudeStreams) visit(t *testing.T, token accessToken, revoked *atomic.Bool) {
-	raw, err := net.DialTimeout("tcp", r.Endpoints()[rand.N(len(r.Endpoints()))], maxOutage)
+	raw, err := net.DialTimeout("tcp", r.Endpoints()[randtest.N(len(r.Endpoints()))], maxOutage)
 	if err != nil {
 		return
 	}
@@ -73,11 +73,11 @@ func (r *rudeStreams) visit(t *testing.T, token accessToken, revoked *atomic.Boo
 	go func() { defer close(heard); r.listen(t, conn, stream) }()
 	defer func() { <-heard }()
 
-	for index, requests := uint64(0), 1+rand.N(40); requests > 0; requests-- {
+	for index, requests := uint64(0), 1+randtest.N(40); requests > 0; requests-- {
 		request := &api.AppendStreamRequest{Log: "orders", Independent: true}
-		for range []int{0, 1, 1, 1, 2, 30}[rand.N(6)] {
+		for range []int{0, 1, 1, 1, 2, 30}[randtest.N(6)] {
 			entry := rudeEntry{stream, index}
-			request.Batches, index = append(request.Batches, &api.Batch{Entries: [][]byte{entry.bytes(rand.N(16 << rand.N(11)))}}), index+1
+			request.Batches, index = append(request.Batches, &api.Batch{Entries: [][]byte{entry.bytes(randtest.N(16 << randtest.N(11)))}}), index+1
 			if revoked.Load() {
 				r.mu.Lock()
 				r.forbidden[entry] = true
@@ -85,26 +85,26 @@ func (r *rudeStreams) visit(t *testing.T, token accessToken, revoked *atomic.Boo
 			}
 		}
 		message, _ := proto.Marshal(request)
-		if rand.N(8) == 0 {
-			message = append(message, field(15, make([]byte, rand.N(1<<20)))...)
+		if randtest.N(8) == 0 {
+			message = append(message, field(15, make([]byte, randtest.N(1<<20)))...)
 		}
 		frame := directFrame(2, len(message), message)
-		switch rand.N(100) {
+		switch randtest.N(100) {
 		case 0, 1: // The connection is reset in the middle of a message.
-			_, _ = conn.Write(frame[:rand.N(len(frame))])
+			_, _ = conn.Write(frame[:randtest.N(len(frame))])
 			raw.Close()
 		case 2: // Good batches come before bytes that do not parse.
 			frame = directFrame(2, len(message)+1, append(message, 0xff))
 		case 3:
 			frame[0] = 9
 		case 4, 5, 6, 7, 8, 9:
-			time.Sleep(rand.N(100 * time.Millisecond))
+			time.Sleep(randtest.N(100 * time.Millisecond))
 		}
 		if _, err := conn.Write(frame); err != nil {
 			return
 		}
 	}
-	if _, _ = conn.Write(directFrame(3, 0, nil)); rand.N(4) == 0 {
+	if _, _ = conn.Write(directFrame(3, 0, nil)); randtest.N(4) == 0 {
 		raw.Close()
 	}
 }

@@ -6,7 +6,6 @@ package e2e
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
@@ -64,7 +64,7 @@ func TestAFrozenClusterWakesToNoStormOfConnections(t *testing.T) {
 	for i := range clients {
 		log := dial().Log("storm")
 		calling.Go(func() {
-			for next := time.Now().Add(time.Second + rand.N(time.Second)); sleep.For(ctx, time.Until(next)); next = next.Add(time.Second) {
+			for next := time.Now().Add(time.Second + randtest.N(time.Second)); sleep.For(ctx, time.Until(next)); next = next.Add(time.Second) {
 				call, cancel := context.WithTimeout(ctx, time.Second/2)
 				_, err := log.Append(call, []byte("x"))
 				cancel()

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 var (
@@ -31,7 +32,7 @@ func TestStories(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("this test copies disks with GNU cp")
 	}
-	chosen := usualSeeds
+	chosen := randtest.Seeds(usualSeeds...)
 	if *firstSeed != 0 {
 		chosen = nil
 		for i := range *seeds {

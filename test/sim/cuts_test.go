@@ -143,28 +143,31 @@ func TestRandomCutsHeldInPlace(t *testing.T) {
 	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 0))
-			p := drawPlan(random)
-			p.Nodes, p.Logs, p.Vouching = max(p.Nodes, 3+random.IntN(5)), 1, true
-			w := newWorld(p, random, tracer{io.Discard, Silent})
+			p, random := planOf(seed)
+			trace := tracer{io.Discard, Silent}
 			if *seedsFlag == 1 {
-				w.tracer = tracer{t.Output(), Detail(*detailFlag)}
+				trace = tracer{t.Output(), Detail(*detailFlag)}
 			}
-			result := w.play(func() {
-				w.await(w.outside.loop.Go(func(t *loop.Task) {
-					l, request := &workload{client: w.newClient("log")}, w.drawSwapRequest()
-					for request.ID = t.NewID(); l.create(t, pick(w.dice, w.machines...), request) != nil; {
-						t.Sleep(5 * time.Millisecond)
-					}
-					o := &ordeal{world: w, loads: []*workload{l}}
-					o.awaitWhole(t)
-					o.holdCuts(t)
-					o.finish(t)
-				}))
-			})
-			for _, v := range result.Violations {
+			for _, v := range p.holdRandomCuts(random, trace).Violations {
 				t.Errorf("%s\nreplay it with: -run TestRandomCuts -first-seed %d -seeds 1", v, seed)
 			}
 		})
 	}
+}
+
+func (p plan) holdRandomCuts(random *rand.Rand, trace tracer) Result {
+	p.Nodes, p.Logs, p.Vouching = max(p.Nodes, 3+random.IntN(5)), 1, true
+	w := newWorld(p, random, trace)
+	return w.play(func() {
+		w.await(w.outside.loop.Go(func(t *loop.Task) {
+			l, request := &workload{client: w.newClient("log")}, w.drawSwapRequest()
+			for request.ID = t.NewID(); l.create(t, pick(w.dice, w.machines...), request) != nil; {
+				t.Sleep(5 * time.Millisecond)
+			}
+			o := &ordeal{world: w, loads: []*workload{l}}
+			o.awaitWhole(t)
+			o.holdCuts(t)
+			o.finish(t)
+		}))
+	})
 }

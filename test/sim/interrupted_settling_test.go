@@ -14,7 +14,12 @@ import (
 
 func TestALogGoesOnThoughOneMachineIsLostWhileARestoreCopiesItsLastBatches(t *testing.T) {
 	t.Parallel()
-	tell(t, setting{busy: true}, func(s *scenario) {
+	loseAMachineWhileARestoreCopies(t, 0)
+	loseAMachineWhileARestoreCopies(t, 13) // This seed once failed.
+}
+
+func loseAMachineWhileARestoreCopies(t *testing.T, firstSeed uint64) {
+	tell(t, setting{busy: true, firstSeed: firstSeed}, func(s *scenario) {
 		s.wait(3 * time.Second)
 		s.write(s.n1)
 		tail := s.tail

@@ -44,11 +44,11 @@ func Run(seed uint64, out io.Writer, detail Detail) Result { return run(seed, 0,
 func run(seed uint64, restores int, out io.Writer, detail Detail) Result {
 	p, random := planOf(seed)
 	p.Restores = max(p.Restores, restores)
-	return p.run(random, out, detail)
+	return p.run(random, tracer{out, detail})
 }
 
-func (p plan) run(random *rand.Rand, out io.Writer, detail Detail) Result {
-	w := newWorld(p, random, tracer{out, detail})
+func (p plan) run(random *rand.Rand, trace tracer) Result {
+	w := newWorld(p, random, trace)
 	w.tracef(Outline, "plan", "%+v", w.plan)
 	return w.play(func() { w.await(w.outside.loop.Go(w.direct)) })
 }

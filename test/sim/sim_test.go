@@ -41,6 +41,9 @@ func sweptSeeds() (seeds []uint64) {
 
 func TestSeeds(t *testing.T) {
 	if *seedFlag != 0 {
+		if *pinFlag {
+			pin(t, *seedFlag, *lossesFlag)
+		}
 		for _, v := range run(*seedFlag, *lossesFlag, os.Stdout, Detail(*detailFlag)).Violations {
 			t.Error(v)
 		}

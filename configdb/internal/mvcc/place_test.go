@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"pgregory.net/rapid"
+
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 func TestALateTakeIsVoidWhateverIsCompactedOrRestored(t *testing.T) {
@@ -45,6 +47,7 @@ func TestALateTakeIsVoidWhateverIsCompactedOrRestored(t *testing.T) {
 // The twin is a store that has applied the same commands, but for some on other keys, so that its revisions differ.
 func TestAComparisonIsJudgedAsIfNoRevisionHadShifted(t *testing.T) {
 	keys := rapid.StringMatching(`[a-c]`)
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		first, replay := New(), New()
 		change := func(shifts bool) {

@@ -14,6 +14,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"pgregory.net/rapid"
+
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 // What the store answers is checked against etcd itself, in package configdb.
@@ -50,6 +52,7 @@ func TestWatchesMissNothing(t *testing.T) {
 		got   []event
 	}
 	keys := rapid.StringMatching(`[a-e]{1,2}`)
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		s, all := New(), []event(nil)
 		stream, open := s.NewStream(), map[int64]*expectation{}

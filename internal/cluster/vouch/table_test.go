@@ -6,12 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 // The plain map is the table's twin, and Parse is the decoder that every release has.
 func TestARecordWithTablesReadsAsOneWithMaps(t *testing.T) {
 	ids := rapid.SampledFrom([]uint64{0, 1, 2, 3, 23, 24, 1 << 16, 1 << 32, 1 << 40, math.MaxUint64})
 	extents := rapid.OneOf(rapid.Uint64(), rapid.SampledFrom([]uint64{0, 0, 0, math.MaxUint16, math.MaxUint16 + 1, math.MaxUint32, math.MaxUint32 + 1}))
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		record := Record{Own: []Counter{{Disk: 1, Count: 7}}, Compared: 2, Stranded: true, Restore: 3, Unmet: []string{"b"}}
 		segments, twin := newTable(nil), Extents{}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/balance"
 	"github.com/switchyard-log/switchyard/internal/control/zones"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 const gib = 1 << 30
@@ -82,6 +83,7 @@ func TestNodesThatAreAlikeSwapNothingThoughSuspectOnesAreIdle(t *testing.T) {
 }
 
 func TestHandoversComeToRestAndStayThereThroughNoise(t *testing.T) {
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		nodes, loads := drawNodes(t), on(rapid.SliceOfN(rapid.Uint64Range(100, 20_000), 0, 50).Draw(t, "weights")...)
 		for i := range loads {
@@ -134,6 +136,7 @@ func settle(t require.TestingT, nodes []balance.Node, stocks []balance.Stock) (m
 }
 
 func TestMovesComeToRestAndRespectZonesAndPins(t *testing.T) {
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := drawNodes(t)
 		stocks := make([]balance.Stock, rapid.IntRange(0, 60).Draw(t, "segments"))

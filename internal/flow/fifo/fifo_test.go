@@ -6,9 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 func TestAQueueAgreesWithASlice(t *testing.T) {
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		var q Queue[int]
 		var twin []int

@@ -2,11 +2,12 @@ package bench
 
 import (
 	"math"
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 func TestATallyGivesTheSameQuantilesAsAHistogram(t *testing.T) {
@@ -14,7 +15,7 @@ func TestATallyGivesTheSameQuantilesAsAHistogram(t *testing.T) {
 	for _, longest := range []time.Duration{time.Millisecond, time.Second, 2 * longestRecorded} {
 		direct, taken := newHistogram(2), newHistogram(2)
 		for range 10_000 {
-			d := time.Duration(math.Pow(float64(longest), rand.Float64()))
+			d := time.Duration(math.Pow(float64(longest), randtest.Float64()))
 			direct.record(d)
 			counted.record(d)
 		}

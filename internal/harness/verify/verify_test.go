@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 func TestAClusterKeepsItsPromisesThroughFaults(t *testing.T) {
@@ -22,7 +23,7 @@ func TestAClusterKeepsItsPromisesThroughFaults(t *testing.T) {
 		h, err := Run(t.Context(), Config{
 			DiskRig: rig,
 			Binary:  binary, Dir: t.TempDir(), Progress: t.Output(),
-			Seed: 1, Duration: 20 * time.Second, MaxOutage: DefaultMaxOutage, Timeout: 2 * time.Minute,
+			Seed: randtest.Seed(), Duration: 20 * time.Second, MaxOutage: DefaultMaxOutage, Timeout: 2 * time.Minute,
 			Nodes: 5, Rate: 500, Size: 256, Protocols: []string{"quorum", "striped", "etcd"}, Faults: FaultKinds(),
 		})
 		require.NoError(t, err)

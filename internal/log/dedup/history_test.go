@@ -6,9 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 func TestAHistoryAgreesWithASlice(t *testing.T) {
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		h, twin := history{end: math.MaxUint32 - 50}, []remembered(nil)
 		for range 20 {

@@ -1,11 +1,11 @@
 package dedup
 
 import (
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -13,8 +13,8 @@ func TestAnIndexAgreesWithAMap(t *testing.T) {
 	for _, ids := range []int{3, 30, 250} {
 		x, twin := newIndex(), map[batch.WriterID]*writer{}
 		for range 3000 {
-			id := batch.WriterID{byte(rand.N(ids))}
-			if w := twin[id]; w != nil && rand.N(2) == 0 {
+			id := batch.WriterID{byte(randtest.N(ids))}
+			if w := twin[id]; w != nil && randtest.N(2) == 0 {
 				x.remove(hashOf(id), w)
 				delete(twin, id)
 			} else {

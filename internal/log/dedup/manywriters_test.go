@@ -2,13 +2,13 @@ package dedup
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -52,7 +52,7 @@ func BenchmarkManyWriters(b *testing.B) {
 	}
 	var appending, checkpointing time.Duration
 	for b.Loop() {
-		order := rand.Perm(manyWriters)
+		order := randtest.Perm(manyWriters)
 		evict()
 		began := time.Now()
 		for i := 0; i < manyWriters; i += 100 {

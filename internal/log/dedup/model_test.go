@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -279,6 +280,7 @@ func (m *machine) check(t *rapid.T) {
 }
 
 func TestAgainstAModel(t *testing.T) {
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		limits := Limits{
 			Window: 8 * time.Second, Bytes: rapid.SampledFrom([]int{1000, 2500, 1 << 20}).Draw(t, "bytes"),

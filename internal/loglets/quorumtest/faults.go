@@ -1,10 +1,10 @@
 package quorumtest
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loglet/loglettest"
@@ -15,7 +15,10 @@ func (c *Cluster) Faults(victims int) []loglettest.Fault {
 	fault := func(name string, strike, undo func(*node)) loglettest.Fault {
 		return loglettest.Fault{Name: name, Inject: func(p loglet.Placement) func() {
 			struck := slices.DeleteFunc(slices.Clone(c.replicas), func(n *node) bool { return !slices.Contains(p.Nodes(), n.name) })
-			rand.Shuffle(len(struck), func(i, j int) { struck[i], struck[j] = struck[j], struck[i] })
+			for i := range struck {
+				j := randtest.N(i + 1)
+				struck[i], struck[j] = struck[j], struck[i]
+			}
 			for _, n := range struck[:victims] {
 				strike(n)
 			}

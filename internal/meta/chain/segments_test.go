@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -16,6 +17,7 @@ func TestSegmentsBehaveAsASliceThatIsCopiedAtEachEdit(t *testing.T) {
 		list Segments
 		twin []*Segment
 	}
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		draw := func(number uint64) *Segment {
 			return &Segment{Number: number, End: &batch.Boundary{Bytes: rapid.Uint64Range(0, 99).Draw(t, "bytes")}}

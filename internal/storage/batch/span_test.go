@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -26,6 +27,7 @@ func TestABatchIsNeverEarlierThanTheOneBeforeIt(t *testing.T) {
 
 // However a batch is cut into sections and wherever a query begins, each entry is described as its writer sent it.
 func TestSpansDescribeEachEntry(t *testing.T) {
+	randtest.SeedRapid()
 	rapid.Check(t, func(t *rapid.T) {
 		const first = 1000
 		var (

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http/httptest"
 	"os"
@@ -28,6 +27,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 )
 
 // An echo is a session that sends each message back. After one that begins with "w" it pauses, and answers from another
@@ -181,7 +181,7 @@ func (c *choppy) Write(b []byte) (int, error) {
 	for rest := b; len(rest) > 0; runtime.Gosched() {
 		n := len(rest)
 		if c.piece > 0 {
-			n = min(n, 1+rand.N(c.piece))
+			n = min(n, 1+randtest.N(c.piece))
 		}
 		if _, err := c.TCPConn.Write(rest[:n]); err != nil {
 			return 0, err
@@ -233,11 +233,11 @@ func TestAPolledConnKeepsItsMessagesWholeAndInOrder(t *testing.T) {
 			var messages [][]byte
 			var sent []byte
 			for i := range 120 {
-				size := rand.N(20)
+				size := randtest.N(20)
 				if piece != 3 && i%10 == 0 {
-					size = []int{turnBuffer - headerSize, turnBuffer, rand.N(3 * turnBuffer), 2 * turnBytes}[i/10%4]
+					size = []int{turnBuffer - headerSize, turnBuffer, randtest.N(3 * turnBuffer), 2 * turnBytes}[i/10%4]
 				}
-				message := bytes.Repeat([]byte{"wabc"[rand.N(4)], byte(i)}, size)[:size]
+				message := bytes.Repeat([]byte{"wabc"[randtest.N(4)], byte(i)}, size)[:size]
 				messages, sent = append(messages, message), append(sent, frame(kindMessage, message)...)
 			}
 			c := l.call(sent[:100]...)
@@ -419,8 +419,8 @@ func TestNoCallerGetsAnothersBytesWhileConnsComeAndGo(t *testing.T) {
 			for {
 				select {
 				case e := <-l.echoes:
-					if rand.N(4) == 0 {
-						time.AfterFunc(rand.N(2*time.Millisecond), e.polled.hangUpNow)
+					if randtest.N(4) == 0 {
+						time.AfterFunc(randtest.N(2*time.Millisecond), e.polled.hangUpNow)
 					}
 					closing.Go(func() { <-e.closed })
 				case <-done:
@@ -450,7 +450,7 @@ func visitAtRandom(t *testing.T, l *lot, id byte) (echoed int64) {
 	defer c.raw.Close()
 	var ending []byte
 	for _, method := range []string{api.Log_WatchNode_FullMethodName, api.Log_WatchNode_FullMethodName, api.Log_AppendStream_FullMethodName} {
-		if ending != nil && rand.N(2) == 0 { // The connection is idle for a moment.
+		if ending != nil && randtest.N(2) == 0 { // The connection is idle for a moment.
 			_, _ = c.conn.Write(ending)
 			time.Sleep(time.Millisecond)
 			ending = []byte{}
@@ -464,8 +464,8 @@ func visitAtRandom(t *testing.T, l *lot, id byte) (echoed int64) {
 			assert.EqualValues(t, kindStatus, kind)
 		}
 		for range 6 {
-			message := bytes.Repeat([]byte{"wa"[rand.N(2)], id, byte(echoed)}, rand.N(turnBuffer))
-			if _, _ = c.conn.Write(frame(kindMessage, message)); rand.N(40) == 0 {
+			message := bytes.Repeat([]byte{"wa"[randtest.N(2)], id, byte(echoed)}, randtest.N(turnBuffer))
+			if _, _ = c.conn.Write(frame(kindMessage, message)); randtest.N(40) == 0 {
 				return echoed
 			}
 			_, got, err := c.read(api.MaxMessageBytes, nil)

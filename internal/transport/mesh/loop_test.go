@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -75,7 +76,7 @@ var parcelMethod = rpc.Method[parcel, parcel]{Name: "parcel", Lane: rpc.Stream}
 func TestPooledFramesOfEverySizeComeBackWhole(t *testing.T) {
 	for _, secure := range []bool{false, true} {
 		// By turns, b's loop makes its own writes and leaves them to its links.
-		a, b := startPair(t, secure, func(c *Config) { c.Busy = func() bool { return rand.IntN(2) == 0 } })
+		a, b := startPair(t, secure, func(c *Config) { c.Busy = func() bool { return randtest.N(2) == 0 } })
 		b.live.Post(func() {
 			parcelMethod.Handle(b.endpoint, func(_ string, p *parcel, reply func(*parcel, error)) {
 				reply(p, nil)

@@ -1,7 +1,7 @@
 use std::{
     collections::HashSet,
     sync::{
-        Arc,
+        Arc, LazyLock, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -13,9 +13,16 @@ use tokio::{task::JoinSet, time::timeout};
 
 use crate::{failure, text};
 
+/// The seed is fixed, unless `TEST_SEED` names another.
+static RANDOM: LazyLock<Mutex<fastrand::Rng>> = LazyLock::new(|| {
+    let seed = std::env::var("TEST_SEED").map_or(1, |text| text.parse().expect("TEST_SEED is a number"));
+    Mutex::new(fastrand::Rng::with_seed(seed))
+});
+
 /// Drops a future unless it ends within a moment.
 async fn impatiently<T>(work: impl Future<Output = T>) -> Option<T> {
-    timeout(Duration::from_millis(fastrand::u64(..10)), work).await.ok()
+    let moment = Duration::from_millis(RANDOM.lock().unwrap().u64(..10));
+    timeout(moment, work).await.ok()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
