@@ -74,8 +74,7 @@ const (
 	// The batch was not appended, because an earlier one in its pipeline failed.
 	Error_STOPPED Error_Code = 21
 	// What the request would change has been changed since the revision in its Attempt, perhaps
-	// by an earlier attempt. A new revision would make the change twice, if an earlier attempt
-	// had no answer or may_have_changed is set. Otherwise send it with one.
+	// by an earlier attempt. Send it with a new revision only if not_made is set.
 	Error_STALE Error_Code = 22
 	// The log does not have the entry that the reader last got: it was restored without that entry, and gives
 	// its position to another. The reader's entries before value are the log's too. Value is 0 if nothing shows that any are.
@@ -2595,16 +2594,19 @@ func (x *GetRevisionResponse) GetPrincipal() string {
 	return ""
 }
 
-// An Attempt keeps a change from being made late, as by a node that was paused with the request
-// in its socket while the client retried at another and went on. A request without one is
-// carried out whenever it arrives, like an append without a token.
+// An Attempt keeps a change from being made twice or late, as when a proxy repeats the request, or a
+// node is paused with it in its socket. A change that can destroy entries is INVALID without one.
+// Any other is then carried out whenever it arrives, like an append without a token.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What GetRevision or Identify gave, before the change was first sent or since it was last STALE. The change is
+	// What GetRevision or Identify gave, before the change was first sent or since it was last not_made. The change is
 	// STALE if the same thing has been changed after that, or another attempt at this change has had its answer.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	// No other attempt has been sent with this revision. That spares the node a write.
-	First         bool `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	// Leave this unset. No sender can know that a request has not been repeated on its way.
+	First bool `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	// A random number, the same in every attempt at one change, by which a node can tell whether that change has
+	// been made. With none, requests that are alike and have one revision count as one change.
+	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2651,6 +2653,13 @@ func (x *Attempt) GetFirst() bool {
 		return x.First
 	}
 	return false
+}
+
+func (x *Attempt) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type TrimRequest struct {
@@ -3020,13 +3029,15 @@ type Error struct {
 	// With NO_SUCH_LOG, at the end of an AppendStream: none of the stream's unanswered batches reached the log
 	// before it was deleted. Without this, a reader may have seen them there.
 	NoneReachedLog bool `protobuf:"varint,6,opt,name=none_reached_log,json=noneReachedLog,proto3" json:"none_reached_log,omitempty"`
-	// With STALE: this very attempt may have made the change, so do not send it with a new revision.
+	// With STALE: some attempt has made the change, or may have, so do not send it with a new revision.
 	MayHaveChanged bool `protobuf:"varint,7,opt,name=may_have_changed,json=mayHaveChanged,proto3" json:"may_have_changed,omitempty"`
 	// With ALREADY_LANDED, unless the batches landed before cluster version 3.
 	Forgotten *Error_Forgotten `protobuf:"bytes,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// With no_room_for_oldest: the limit is a quota of bytes stored. If that was the batch's only attempt, no batch
 	// behind it has landed either. It may then be divided, and all be sent under a new name.
 	AtStoredQuota bool `protobuf:"varint,9,opt,name=at_stored_quota,json=atStoredQuota,proto3" json:"at_stored_quota,omitempty"`
+	// With STALE: no attempt with this revision has made the change, and none ever will.
+	NotMade       bool `protobuf:"varint,22,opt,name=not_made,json=notMade,proto3" json:"not_made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3120,6 +3131,13 @@ func (x *Error) GetForgotten() *Error_Forgotten {
 func (x *Error) GetAtStoredQuota() bool {
 	if x != nil {
 		return x.AtStoredQuota
+	}
+	return false
+}
+
+func (x *Error) GetNotMade() bool {
+	if x != nil {
+		return x.NotMade
 	}
 	return false
 }
@@ -3406,10 +3424,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18( \x01(\tR\tclusterId\x12\x1c\n" +
-	"\tprincipal\x18) \x01(\tR\tprincipal\";\n" +
+	"\tprincipal\x18) \x01(\tR\tprincipal\"K\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\bR\x05first\"\x98\x01\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"\x98\x01\n" +
 	"\vTrimRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x15\n" +
@@ -3432,7 +3451,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"\x16\n" +
-	"\x14DeleteCursorResponse\"\xd8\x06\n" +
+	"\x14DeleteCursorResponse\"\xf3\x06\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.switchyard.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -3442,7 +3461,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x10none_reached_log\x18\x06 \x01(\bR\x0enoneReachedLog\x12(\n" +
 	"\x10may_have_changed\x18\a \x01(\bR\x0emayHaveChanged\x12<\n" +
 	"\tforgotten\x18\b \x01(\v2\x1e.switchyard.v1.Error.ForgottenR\tforgotten\x12&\n" +
-	"\x0fat_stored_quota\x18\t \x01(\bR\ratStoredQuota\x1aG\n" +
+	"\x0fat_stored_quota\x18\t \x01(\bR\ratStoredQuota\x12\x19\n" +
+	"\bnot_made\x18\x16 \x01(\bR\anotMade\x1aG\n" +
 	"\tForgotten\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\x06R\x04part\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +

@@ -13,11 +13,14 @@ func TestAChangeThatMayHaveBeenMadeIsNotReportedAsTurnedAway(t *testing.T) {
 		for _, c := range []struct{ first, second, told error }{
 			{ErrUnknown, ErrUnauthenticated, ErrUnknown},
 			{ErrUnknown, ErrForbidden, ErrUnknown},
-			{ErrRefused, ErrUnauthenticated, ErrUnauthenticated},
+			{ErrRefused, ErrUnauthenticated, ErrUnknown},
+			{ErrUnauthenticated, nil, ErrUnknown}, // A proxy may have sent an earlier copy.
+			{ErrRefused, ErrForbidden, ErrForbidden},
 			{ErrForbidden, nil, ErrForbidden},
 		} {
-			_, err := changeCluster(t.Context(), log.client, func(_ context.Context, _ *conn, a *api.Attempt) (any, error) {
-				if a.First {
+			sent := 0
+			_, err := changeCluster(t.Context(), log.client, func(_ context.Context, _ *conn, _ *api.Attempt) (any, error) {
+				if sent++; sent == 1 {
 					return nil, c.first
 				}
 				return nil, c.second

@@ -133,15 +133,19 @@ func (l *Log) SetPolicy(ctx context.Context, policy *api.Policy, options ...Chan
 // EditPolicy changes parts of the log's policy, and returns the result. It undoes no other caller's change: if
 // one comes between, it calls edit again, with the new policy. It must be [Confirmed] where [Log.SetPolicy] must.
 func (l *Log) EditPolicy(ctx context.Context, edit func(*api.Policy), options ...ChangeOption) (*api.Policy, error) {
+	var request *api.SetPolicyRequest
 	return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.Policy, error) {
-		// This read follows the attempt's revision, so any change that it misses makes the attempt stale.
-		chain, err := api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, PageToken: new(""), Newest: 1})
-		if err != nil {
-			return nil, err
+		if request == nil || request.Attempt.Revision != a.Revision { // A retry must not edit what an earlier attempt has set.
+			// This read follows the attempt's revision, so any change that it misses makes the attempt stale.
+			chain, err := api.NewAdminClient(to).GetChain(ctx, &api.GetChainRequest{Log: l.name, PageToken: new(""), Newest: 1})
+			if err != nil {
+				return nil, err
+			}
+			edit(chain.Policy)
+			request = &api.SetPolicyRequest{Log: l.name, LogId: id, Attempt: a, Policy: chain.Policy, Confirmed: confirmed(options)}
 		}
-		edit(chain.Policy)
-		_, err = api.NewAdminClient(to).SetPolicy(ctx, &api.SetPolicyRequest{Log: l.name, LogId: id, Attempt: a, Policy: chain.Policy, Confirmed: confirmed(options)})
-		return chain.Policy, err
+		_, err := api.NewAdminClient(to).SetPolicy(ctx, request)
+		return request.Policy, err
 	})
 }
 
@@ -193,9 +197,7 @@ func (c *Client) TakeArchives(ctx context.Context, from string, options ...Chang
 	var first error // An attempt that an archive has failed stops its retries too.
 	_, err := changeCluster(lengthy(ctx), c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.TakeArchivesResponse, error) {
 		response, err := api.NewAdminClient(to).TakeArchives(ctx, &api.TakeArchivesRequest{From: from, Attempt: a, Confirmed: confirmed(options)})
-		if a.First {
-			first = err
-		}
+		first = cmp.Or(first, err)
 		return response, err
 	})
 	if err == errOvertaken {

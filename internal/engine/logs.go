@@ -123,6 +123,16 @@ func (e *Engine) CancelTrim(t *loop.Task, ref Ref) (batch.Position, error) {
 	return trim, e.Recorder.Record(t) // A restore would otherwise bring the trim back.
 }
 
+// RecordLatest makes sure that a restore would keep the changes that have been made to a log, and returns its trim point.
+func (e *Engine) RecordLatest(t *loop.Task, ref Ref) (batch.Position, error) {
+	log, err := e.latest(t, ref)
+	if err != nil {
+		return 0, err
+	}
+	trim := log.Chain.Trim
+	return trim, e.Recorder.Record(t)
+}
+
 // CheckPast is [gateway.Gateway.CheckPast] for a caller that needs only the verdict.
 func (e *Engine) CheckPast(t *loop.Task, ref Ref, p batch.Position, claimed uint64) error {
 	if claimed == 0 {

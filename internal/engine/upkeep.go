@@ -96,7 +96,8 @@ func (e *Engine) MoveSegments(t *loop.Task, name string, to chain.Destination, b
 
 	// The open segment is sealed for the purpose only if all of it is to go. A log that swaps
 	// needs no tail check first, which the protocol that it leaves may be unable to answer.
-	request, seal := chain.SwapRequest{ID: t.NewID(), By: by, Reason: "moving segments to " + to.Protocol}, true
+	// All attempts ask for the swap under one ID, since it leaves no mark that would stop the others.
+	request, seal := chain.SwapRequest{ID: e.Store.ChangeID(t), By: by, Reason: "moving segments to " + to.Protocol}, true
 	if _, err := e.Logs.Protocols.Loglet(to.Protocol); err == nil && before == nil {
 		request.Layout.Protocol = to.Protocol
 	} else {

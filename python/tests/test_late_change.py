@@ -1,7 +1,6 @@
 """A change that a node gets round to after the client has had its answer, and has gone on."""
 
 import asyncio
-import contextlib
 from typing import Any
 
 import grpc
@@ -9,7 +8,7 @@ import pytest
 from conftest import Cluster
 
 import switchyard
-from switchyard import _client, errors
+from switchyard import _client
 from switchyard.v1 import admin_pb2_grpc, log_pb2_grpc
 
 
@@ -32,10 +31,11 @@ def test_the_requests_of_changes_that_are_over_do_nothing(cluster: Cluster, monk
         log.cancel_trim()
 
         admin, data = admin_pb2_grpc.AdminStub(channel), log_pb2_grpc.LogStub(channel)
-        late: list[tuple[Any, Any]] = [(admin.DeleteLog, sent[0]), (data.DeleteCursor, sent[2]), (data.Trim, sent[4])]
-        for method, request in late:
-            with pytest.raises(grpc.RpcError, match="changed since"):
-                method(request)
+        with pytest.raises(grpc.RpcError, match="changed since"):
+            admin.DeleteLog(sent[0])
+        # These two were made, so a copy has the same answer.
+        data.DeleteCursor(sent[2])
+        assert data.Trim(sent[4]).trim_point == 0
         chain = log.chain()
         assert (chain.pending_trim, dict(chain.cursors)) == (0, {"billing": 0})
 
@@ -56,6 +56,5 @@ def test_a_change_whose_answer_is_lost_is_made_once(
             return await retrying(router, attempt, *args, **options)
 
         monkeypatch.setattr(_client, "retrying", losing)
-        with pytest.raises(errors.Unknown) if undone else contextlib.nullcontext():
-            log.set_cursor("billing", 0)
+        log.set_cursor("billing", 0)
         assert ("billing" in log.chain().cursors) != undone

@@ -60,10 +60,10 @@ func aCandidateKeepsToItsLog(s *session) {
 
 // behindGRPC sends the client's connections through a gRPC proxy, which ends each
 // call cleanly after as many responses as passes says, unless that is negative. The call waits until passes returns.
-func (s *session) behindGRPC(passes func(method string) (responses int64)) {
+func (s *session) behindGRPC(passes func(method string) (responses int64), options ...grpc.ServerOption) {
 	node := must(grpc.NewClient(s.cluster.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))(s.t)
 	s.t.Cleanup(func() { node.Close() })
-	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, in grpc.ServerStream) error {
+	server := grpc.NewServer(append(options, grpc.UnknownServiceHandler(func(_ any, in grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(in)
 		left := passes(method)
 		ctx, cancel := context.WithCancel(in.Context())
@@ -87,7 +87,7 @@ func (s *session) behindGRPC(passes func(method string) (responses int64)) {
 			return nil
 		}
 		return err
-	}))
+	}))...)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))(s.t)
 	s.t.Cleanup(server.Stop)
 	go server.Serve(listener)

@@ -63,7 +63,18 @@ var mistakes = []mistake{
 		option: onWire(func(r *api.ReadRequest) { r.LogId, r.AfterSegmentId = 0, nil }),
 	},
 	{name: "resumes-without-the-segment", caughtBy: []string{"restore/fork"}, option: onWire(func(r *api.ReadRequest) { r.AfterSegmentId = new(uint64) })},
-	{name: "trims-by-the-name-alone", caughtBy: []string{"trim/next-log"}, option: onWire(func(r *api.TrimRequest) { r.LogId, r.Attempt = 0, nil })},
+	{
+		name: "trims-by-the-name-alone", caughtBy: []string{"trim/next-log"},
+		option: intercept(func(ctx context.Context, conn *grpc.ClientConn, request proto.Message) error {
+			r, ok := request.(*api.TrimRequest)
+			if !ok {
+				return nil
+			}
+			now, err := api.NewLogClient(conn).GetRevision(ctx, &api.GetRevisionRequest{})
+			r.LogId, r.Attempt = 0, &api.Attempt{Revision: now.GetRevision()}
+			return err
+		}),
+	},
 	{name: "watches-no-node", caughtBy: []string{"leave/frozen"}, hangs: true, option: onWire(func(r *api.WatchNodeRequest) { r.Node = "" })},
 	{name: "keeps-to-one-node", caughtBy: []string{"leave/silent"}, hangs: true, option: oneNode},
 }

@@ -69,6 +69,7 @@ var cases = []testCase{
 	{name: "read/clean-end", run: aCleanEndIsNotTheEndOfARead, ownNodes: 3, inClear: true},
 	{name: "trim/reader", run: aReaderIsToldOfATrim},
 	{name: "trim/next-log", run: aRetriedTrimSparesTheNextLog},
+	{name: "trim/repeated", run: aTrimThatAProxyRepeatsIsMadeOnce, ownNodes: 3, inClear: true},
 	{name: "restore/old-answer", run: aRetryGetsItsAnswerFromARestoredCluster, ownNodes: 3, inClear: true},
 	{name: "restore/fork", run: aReaderBeyondAForkIsTold, ownNodes: 3, inClear: true},
 	{name: "restore/accepted-loss", run: anAcceptedLossIsNotHidden, ownNodes: 4, layout: &api.Layout{Replicas: 1, Nodes: []string{"n4"}}},

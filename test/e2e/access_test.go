@@ -87,17 +87,21 @@ func TestAccess(t *testing.T) {
 	t.Run("only a cluster admin chooses where the nodes write", func(t *testing.T) {
 		c.createLog(t, "archived", nil)
 		owner, root := c.issue(t, "p", "admin:archived").on(bounded(t)), c.issue(t, "root", "cluster").on(bounded(t))
-		admin, url := api.NewAdminClient(dialTLS(t, n1.Endpoint, c.trust)), "file://"+must(os.MkdirTemp(archives, ""))(t)
+		conn := dialTLS(t, n1.Endpoint, c.trust)
+		admin, url := api.NewAdminClient(conn), "file://"+must(os.MkdirTemp(archives, ""))(t)
 		policy := &api.SetPolicyRequest{Log: "archived", Policy: &api.Policy{ArchiveTo: url}, Confirmed: true}
-		_, err := admin.SetPolicy(owner, policy)
-		requireError(t, api.Error_FORBIDDEN, err)
-		must(admin.SetPolicy(root, policy))(t)
+		set := func(caller context.Context) error {
+			policy.Attempt = &api.Attempt{Revision: must(api.NewLogClient(conn).GetRevision(caller, &api.GetRevisionRequest{}))(t).Revision}
+			_, err := admin.SetPolicy(caller, policy)
+			return err
+		}
+		requireError(t, api.Error_FORBIDDEN, set(owner))
+		require.NoError(t, set(root))
 		policy.Policy.RetainBytes = 1 << 30
-		must(admin.SetPolicy(owner, policy))(t)
+		require.NoError(t, set(owner))
 		policy.Policy.ArchiveMirror = url + "-mirror"
-		_, err = admin.SetPolicy(owner, policy)
-		requireError(t, api.Error_FORBIDDEN, err)
-		_, err = admin.MoveSegments(owner, &api.MoveSegmentsRequest{Log: "archived", Protocol: api.ArchiveProtocol, Location: url + "/.."})
+		requireError(t, api.Error_FORBIDDEN, set(owner))
+		_, err := admin.MoveSegments(owner, &api.MoveSegmentsRequest{Log: "archived", Protocol: api.ArchiveProtocol, Location: url + "/.."})
 		requireError(t, api.Error_FORBIDDEN, err)
 		_, err = admin.GetProgress(owner, &api.GetProgressRequest{Of: &api.GetProgressRequest_Node{Node: "n1"}})
 		requireError(t, api.Error_FORBIDDEN, err)

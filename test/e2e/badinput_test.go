@@ -29,7 +29,7 @@ func TestABadRequestGetsATypedErrorAndHarmsNothing(t *testing.T) {
 	logs, admin := api.NewLogClient(conn), api.NewAdminClient(conn)
 	log := c.createLog(t, "orders", nil, "a", "b", "c")
 	require.EqualValues(t, 3, appendWithToken(t, log, 0, "d"))
-	_, err := logs.Trim(bounded(t), &api.TrimRequest{Log: "orders", Before: 2})
+	_, err := logs.Trim(bounded(t), &api.TrimRequest{Log: "orders", Before: 2, Attempt: attemptNow(t, conn)})
 	require.NoError(t, err)
 
 	ctx := bounded(t)
@@ -67,11 +67,12 @@ func TestABadRequestGetsATypedErrorAndHarmsNothing(t *testing.T) {
 		{"a token skipped", appendTo("orders", importer, &api.Batch{Entries: x, Sequence: 5}), api.Error_OUT_OF_SEQUENCE, 1},
 		{"the wrong tail", appendTo("orders", nil, &api.Batch{Entries: x, ExpectTail: new(uint64(0))}), api.Error_WRONG_TAIL, 4},
 		{"a read below the trim point", read(&api.ReadRequest{Log: "orders", From: new(uint64(1))}), api.Error_TRIMMED, 2},
-		{"a trim past the tail", only(logs.Trim(ctx, &api.TrimRequest{Log: "orders", Before: 5})), api.Error_PAST_TAIL, 4},
+		{"a trim past the tail", only(logs.Trim(ctx, &api.TrimRequest{Log: "orders", Before: 5, Attempt: attemptNow(t, conn)})), api.Error_PAST_TAIL, 4},
+		{"a trim without a revision", only(logs.Trim(ctx, &api.TrimRequest{Log: "orders", Before: 3})), api.Error_INVALID, 0},
 		{"an append to no log", appendTo("nothing", nil, &api.Batch{Entries: x}), api.Error_NO_SUCH_LOG, 0},
 		{"a read of no log", read(&api.ReadRequest{Log: "nothing"}), api.Error_NO_SUCH_LOG, 0},
 		{"the tail of no log", only(logs.Tail(ctx, &api.TailRequest{Log: "nothing"})), api.Error_NO_SUCH_LOG, 0},
-		{"a trim of no log", only(logs.Trim(ctx, &api.TrimRequest{Log: "nothing"})), api.Error_NO_SUCH_LOG, 0},
+		{"a trim of no log", only(logs.Trim(ctx, &api.TrimRequest{Log: "nothing", Attempt: attemptNow(t, conn)})), api.Error_NO_SUCH_LOG, 0},
 		{"the chain of no log", only(admin.GetChain(ctx, &api.GetChainRequest{Log: "nothing"})), api.Error_NO_SUCH_LOG, 0},
 		{"a swap of no log", swapTo("nothing", nil), api.Error_NO_SUCH_LOG, 0},
 		{"a swap to no protocol", swapTo("orders", &api.Layout{Protocol: "pigeon"}), api.Error_NO_SUCH_PROTOCOL, 0},
@@ -258,4 +259,9 @@ func TestACompressedOrMissingRequestGetsATypedError(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, stream.CloseSend())
 	requireError(t, api.Error_INVALID, stream.RecvMsg(new(api.AppendResponse)))
+}
+
+// attemptNow is what a caller of bare gRPC gives a change.
+func attemptNow(t *testing.T, conn *grpc.ClientConn) *api.Attempt {
+	return &api.Attempt{Revision: must(api.NewLogClient(conn).GetRevision(bounded(t), &api.GetRevisionRequest{}))(t).Revision}
 }

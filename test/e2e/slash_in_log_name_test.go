@@ -34,7 +34,7 @@ func TestALogNameWithASlashDoesNotWedgeANodeThatWasPaused(t *testing.T) {
 		logs := api.NewLogClient(dialTLS(t, n5.Endpoint, c.trust))
 		busy.Go(func() {
 			for ctx.Err() == nil { // Each call fails, as it should.
-				_, _ = logs.DeleteCursor(guest.on(ctx), &api.DeleteCursorRequest{Log: name, Name: "guest"})
+				_, _ = logs.DeleteCursor(guest.on(ctx), &api.DeleteCursorRequest{Log: name, Name: "guest", Attempt: &api.Attempt{Revision: 1}})
 			}
 		})
 	}

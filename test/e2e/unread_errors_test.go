@@ -38,7 +38,7 @@ func TestErrorsThatAreNeverReadKeepANodeWithinItsMemory(t *testing.T) {
 	long := strings.Repeat("\x00", 3<<20)
 	t.Run("a log's name, from a reader of some prefix", func(t *testing.T) {
 		leaveErrorsUnread(t, "read:guest.*", func(ctx context.Context, conn *grpc.ClientConn) {
-			_, _ = api.NewLogClient(conn).DeleteCursor(ctx, &api.DeleteCursorRequest{Log: "guest." + long, Name: "guest"})
+			_, _ = api.NewLogClient(conn).DeleteCursor(ctx, &api.DeleteCursorRequest{Log: "guest." + long, Name: "guest", Attempt: &api.Attempt{Revision: 1}})
 		})
 	})
 	t.Run("a protocol's name, from the admin of one log", func(t *testing.T) {

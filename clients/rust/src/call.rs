@@ -67,14 +67,15 @@ impl Router {
     /// Makes a change, with a revision from before it and with the ID of `log` if that is given. An ID of zero
     /// stands for that of the log which has the name now.
     ///
-    /// It takes a new revision for as long as other changes come between the two, but not after an attempt that had no
-    /// answer. That attempt may have made the change, and another caller may have undone it since.
+    /// A request may be repeated on its way, unknown to the client. So it takes a new revision only when a node has
+    /// proved that the change was not made with the old one. Otherwise another caller may have undone the change since.
     pub async fn change<T, F: Answer<T>>(
         &self,
         log: Option<(&str, u64)>,
         send: impl Fn(Channel, Guard) -> F,
     ) -> Result<T> {
         let (mut log_id, mut rounds) = (log.map(|(_, id)| id).filter(|&id| id != 0), 0);
+        let id = unique_id();
         self.in_time(async {
             loop {
                 let (revision, log_id) = if let Some((log, _)) = log {
@@ -84,21 +85,14 @@ impl Router {
                     let request = api::GetRevisionRequest::default;
                     (self.call(|node| async move { node.log().get_revision(request()).await }).await?.revision, 0)
                 };
-                let mut attempts = 0;
+                let (attempt, mut sent) = (Some(api::Attempt { revision, id, ..Default::default() }), 0);
                 let outcome = self.retrying(STALL, |node| {
-                    attempts += 1;
-                    let attempt = api::Attempt { revision, first: attempts == 1, ..Default::default() };
-                    send(node, Guard { attempt: Some(attempt), log_id })
+                    sent += 1;
+                    send(node, Guard { attempt, log_id })
                 });
                 match outcome.await {
-                    Err(error) if error.kind() == (ErrorKind::Stale { may_have_changed: false }) && attempts == 1 => {}
-                    Err(error) if matches!(error.kind(), ErrorKind::Stale { .. }) => {
-                        return Err(Error::unknown(
-                            "the outcome is unknown: an attempt had no answer, and the same thing may have been \
-                             changed since; see how it stands, and repeat the call if it is still wanted",
-                        ));
-                    }
-                    outcome => return outcome.map_err(|error| after_attempts(attempts, error)),
+                    Err(error) if error.details().not_made => {}
+                    outcome => return outcome.map_err(|error| of_all_attempts(error, sent > 1)),
                 }
                 rounds += 1;
                 sleep(backoff(rounds)).await;
@@ -108,12 +102,17 @@ impl Router {
     }
 }
 
-/// The error of a change, given that of its last attempt. A node that turns the caller away speaks only for that one.
-fn after_attempts(attempts: usize, error: Error) -> Error {
+/// The error of a change, given that of its last attempt.
+fn of_all_attempts(error: Error, retried: bool) -> Error {
     match error.kind() {
-        ErrorKind::Unauthenticated | ErrorKind::Forbidden if attempts > 1 => {
-            Error::unknown(format!("the outcome is unknown: {error}"))
-        }
+        ErrorKind::Stale { .. } => Error::unknown(
+            "the outcome is unknown: the same thing has been changed meanwhile, perhaps after this change was made; \
+             see how it stands, and repeat the call if it is still wanted",
+        ),
+        // The credentials were good for the revision, and so perhaps for a copy of the change.
+        ErrorKind::Unauthenticated => Error::unknown(format!("the outcome is unknown: {error}")),
+        // An earlier attempt may have had another access token.
+        ErrorKind::Forbidden if retried => Error::unknown(format!("the outcome is unknown: {error}")),
         _ => error,
     }
 }

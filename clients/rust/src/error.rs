@@ -59,6 +59,7 @@ pub enum ErrorKind {
     /// The change would put entries at risk, as the message says, and was not confirmed.
     Unconfirmed,
     /// The revision of a change is out of date. Only [`Client::call`](crate::Client::call) returns this.
+    /// Take a new revision only if [`Error::details`] has `not_made`.
     Stale { may_have_changed: bool },
     /// A later swap took the place of this one.
     Superseded,

@@ -5,21 +5,23 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// Suppose that a node is paused with a client's trim in its socket. The client retries at another node, and later
-// withdraws the trim. When the first node wakes, nothing in the chain tells the old request from a new one.
+// Any request may be repeated on its way, and a copy may arrive at any later time, unknown to the client. Suppose that
+// a trim is answered and then withdrawn. When a copy of it arrives, nothing in the chain tells that from a new trim.
 //
-// So a client reads the store's revision before a change, and sends it with each attempt. An attempt that is answered
-// leaves a mark, which is a key for that kind of change to that log or node, even if it found nothing to do. And an
-// attempt commits only on condition that the mark is no later than its revision. The chain's own version would not do:
-// handovers and repairs move it all the time, and an attempt that changes nothing leaves it alone.
+// So a client reads the store's revision before a change, and sends it with each attempt. An attempt commits only on
+// condition that its mark, which is a key for that kind of change to that log or node, is no later than its revision.
+// And no attempt has a final answer until the mark is later, even if it was refused or found nothing to do. The chain's
+// own version would not do: handovers and repairs move it all the time, and an attempt that changes nothing leaves it alone.
 //
-// A client cannot take a new revision after an attempt that had no answer, which may have made the change. So an attempt
-// that finds the change made succeeds, however late it is, and of a change's steps only the one that decides it leaves a mark.
+// A mark holds a [history], from which a late attempt learns whether its own change was made. Only if it was not may
+// the client take a new revision. Of a change's steps, only the one that decides it leaves a mark.
 
 const markPrefix = "marks/"
 
@@ -38,7 +40,7 @@ const (
 	Confirmation ChangeKind = "confirm"
 	// Migration is both a swap and a move.
 	Migration ChangeKind = "migrate"
-	// CursorChange needs no mark, since each cursor has a key of its own.
+	// CursorChange needs no mark, since each cursor has a key of its own. See cursorattempts.go.
 	CursorChange  ChangeKind = "cursor"
 	Retirement    ChangeKind = "retire"
 	DrainChange   ChangeKind = "drain"
@@ -54,18 +56,19 @@ type Attempt struct {
 	Kind ChangeKind
 	// Name is that of the log or the node, or the pattern of the quota.
 	Name string
+	// Cursor names the cursor of a [CursorChange].
+	Cursor string
 	// Since is the client's revision. With none, the attempt is never stale.
 	Since Revision
-	// First is set if no other attempt has been sent with that revision.
-	First bool
+	// ID is the same in every attempt at one change. With none, nothing shows whether a late attempt's change was made.
+	ID uint64
+	// Again, if set, gives the answer when another attempt turns out to have made the change.
+	Again func() error
 
+	// marked is set once this attempt is known to have made the change.
 	marked bool
-	// unheard is set once the store has not answered a commit, which may have won.
-	unheard bool
 	// preparing is set during [Store.Prepare].
 	preparing bool
-	// absent is set once a creation has been refused while no log has the name.
-	absent bool
 }
 
 func (a *Attempt) prefix() string {
@@ -80,23 +83,58 @@ func (a *Attempt) prefix() string {
 	return markPrefix + "logs/" + a.Name + "/"
 }
 
-// keys are those of the marks of the attempt's kind.
-func (a *Attempt) keys() []Pair {
+func (a *Attempt) key(kind ChangeKind) string { return a.prefix() + string(kind) }
+
+// keys are those of the marks that the attempt leaves when it makes its change.
+func (a *Attempt) keys() []string {
 	if a.Kind == Migration {
-		return []Pair{{Key: a.prefix() + string(MoveChange)}, {Key: a.prefix() + string(SwapChange)}}
+		return []string{a.key(MoveChange), a.key(SwapChange)}
 	}
-	return []Pair{{Key: a.prefix() + string(a.Kind)}}
+	return []string{a.key(a.Kind)}
 }
 
-func (a *Attempt) marks() []Pair {
-	marks := a.keys()
-	if a.absent {
-		marks[0].Key = refusalKey(a.Name)
+// guards are the keys of all the marks that can make the attempt late.
+func (a *Attempt) guards() []string {
+	if a.Kind == Creation {
+		return []string{a.key(Creation), a.key(Deletion), refusalKey(a.Name)}
 	}
-	for i := range marks {
-		marks[i].Value = []byte{'0' + format}
+	return append(a.keys(), a.key(Creation)) // That keeps every attempt from the next log of the name.
+}
+
+// storedMarks are an attempt's marks as one read found them. One that is absent has no entry.
+type storedMarks map[string]Pair
+
+// passed reports whether the marks stop every attempt with the same revision.
+func (a *Attempt) passed(marks storedMarks) bool {
+	return a.Since != 0 && slices.ContainsFunc(a.guards(), func(key string) bool { return marks[key].Revision > a.Since })
+}
+
+// guarded returns a transaction that also needs the marks to be unchanged.
+func (a *Attempt) guarded(txn Txn, marks storedMarks) Txn {
+	for _, key := range a.guards() {
+		txn.If = append(txn.If, Pair{Key: key, Revision: marks[key].Revision})
 	}
-	return marks
+	return txn
+}
+
+// marking returns the writes that leave the attempt's marks, with the ID of the change that they stand for, if any.
+func (a *Attempt) marking(marks storedMarks, id uint64) (pairs []Pair) {
+	for _, key := range a.keys() {
+		pairs = append(pairs, Pair{Key: key, Value: historyOf(marks[key]).markWith(id)})
+	}
+	return pairs
+}
+
+// fate returns what the marks show of the attempt's change.
+func (a *Attempt) fate(marks storedMarks) fate {
+	fate := notMade
+	if mark := marks[a.keys()[0]]; mark.Revision > a.Since {
+		fate = historyOf(mark).fate(a.ID, a.Since)
+	}
+	if fate == notMade && a.Kind != Creation && a.Kind != Deletion && marks[a.key(Deletion)].Revision > a.Since {
+		return uncertain // The mark has gone with the log.
+	}
+	return fate
 }
 
 // refusalKey is the mark of a creation that made no log. All names share 256 of them, so that they cannot fill the store.
@@ -107,27 +145,13 @@ func refusalKey(name string) string {
 // obsoleteMarks deletes the marks that a deleted log does not need, since the next one's making stands for them all.
 func obsoleteMarks(name string) (pairs []Pair) {
 	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, MoveChange, LossChange, withdrawal, Confirmation} {
-		pairs = append(pairs, Pair{Key: (&Attempt{Name: name}).prefix() + string(kind)})
+		pairs = append(pairs, Pair{Key: (&Attempt{Name: name}).key(kind)})
 	}
 	return pairs
 }
 
-// retried reports whether another attempt at the same change may be on its way.
-func (a *Attempt) retried() bool { return a.Since != 0 && !a.First }
-
-// leavesMark is false for a first attempt at a loss, since a question about one must write nothing, and none can be undone.
-func (a *Attempt) leavesMark() bool {
-	switch a.Kind {
-	case CursorChange:
-		return false
-	case LossChange:
-		return a.retried()
-	}
-	return !a.preparing
-}
-
-var errStale = api.Errorf(api.Error_STALE, "this has been changed since the request's revision, perhaps by an earlier attempt; "+
-	"see how it stands before you send the change with a new revision")
+// errStale is how a change's writes fail if its attempt is late. [Store.Attempt] then finds out what to tell the client.
+var errStale = api.Errorf(api.Error_STALE, "this has been changed since the request's revision")
 
 // Revision returns the store's revision, in one attempt.
 func (s *Store) Revision(t *loop.Task) (Revision, error) { return s.revisions.call(t, Txn{}) }
@@ -165,44 +189,97 @@ func (s *Store) FromClient(revision uint64) Revision {
 	return 0
 }
 
-// CheckCursorAttempt is [Store.CheckAttempt] for a cursor, whose own key shows neither that the revision is another
-// store's, nor that the name is another log's. It follows a [Store.Refresh], and reads nothing if neither can be so.
-func (s *Store) CheckCursorAttempt(t *loop.Task, identified bool) error {
-	if a := s.attempts[t]; a == nil || identified && a.Since <= s.lastRead {
-		return nil
-	}
-	return s.CheckAttempt(t)
-}
-
 // Attempt calls change, whose writes to a chain, a node or a cursor on this task fail with STALE if the attempt is late.
-// Once it has returned anything but a retryable error, every other attempt with the same revision or an earlier one is late.
+// Once it has returned anything but a retryable error, no attempt with the same revision can make the change any more.
+// It returns a refusal only if none has made it either.
 func (s *Store) Attempt(t *loop.Task, a Attempt, change func() error) error {
 	s.attempts[t] = &a
 	defer delete(s.attempts, t)
 	outcome := change()
-	if (a.marked || a.unheard) && errors.Is(outcome, errStale) {
-		return api.Errorf(api.Error_STALE, "this has been changed since the request's revision, perhaps by this attempt").With(1)
-	}
-	refusal := api.AsError(outcome)
-	a.absent = a.Kind == Creation && outcome != nil && !s.exists(&a)
-	if a.marked || !a.leavesMark() || !s.exists(&a) && !a.absent || outcome != nil && (!a.retried() || refusal.Retryable() || errors.Is(outcome, errStale)) {
-		return outcome
-	}
-	revision, err := s.commit(t, Txn{})
+	stale, refusal := errors.Is(outcome, errStale), api.AsError(outcome)
 	switch {
-	case err != nil && !errors.Is(err, errStale):
-		return unreachable(err)
-	case revision != 0 || outcome == nil || refusal.Code == api.Error_NO_SUCH_LOG: // Whatever another attempt did has gone with the log.
+	case a.marked && stale:
+		return a.answer(made)
+	case a.marked, outcome != nil && (a.Since == 0 || refusal.Retryable()):
 		return outcome
-	case refusal.Code == api.Error_LOG_EXISTS: // No attempt can have made a log, unless one has been deleted since.
-		deletions, _, err := s.kv.Range(t, a.prefix()+string(Deletion), 0)
-		if err != nil {
-			return unreachable(err)
-		} else if len(deletions) == 0 || deletions[0].Revision <= a.Since {
-			return outcome
+	}
+	shut := s.shutOut
+	if a.Kind == CursorChange {
+		shut = s.shutOutOfCursor
+	}
+	switch fate, err := shut(t, &a, outcome); {
+	case err != nil:
+		return err
+	case outcome == nil, fate == notMade && !stale:
+		return outcome
+	case refusal.Code == api.Error_SUPERSEDED: // That is the fate of this very request.
+		return outcome
+	case refusal.Code == api.Error_NO_SUCH_LOG && (a.Kind != Deletion || fate != made || a.Again == nil):
+		return outcome // Whatever another attempt did has gone with the log.
+	default:
+		return a.answer(fate)
+	}
+}
+
+// answer is what a late attempt tells its client.
+func (a *Attempt) answer(f fate) error {
+	switch {
+	case f == notMade:
+		refusal := api.Errorf(api.Error_STALE, "%v, and the request has had no effect; send it again with a new revision", errStale)
+		refusal.NotMade = true
+		return refusal
+	case f == made && a.Again != nil:
+		return a.Again()
+	}
+	return api.Errorf(api.Error_STALE, "%v, perhaps by an earlier copy of the request; "+
+		"see how it stands before you send the change with a new revision", errStale).With(1)
+}
+
+// shutOut ends an attempt that has written nothing. It makes sure that the others are late, and returns what they have done.
+func (s *Store) shutOut(t *loop.Task, a *Attempt, outcome error) (fate, error) {
+	taken := api.AsError(outcome).GetCode() == api.Error_LOG_EXISTS
+	if a.Kind != ArchiveChange && a.Kind != QuotaChange && CheckName("log", a.Name) != nil {
+		return notMade, nil
+	}
+	for {
+		marks, now, err := s.readMarks(t, a)
+		switch {
+		case err != nil:
+			return uncertain, err
+		case now < a.Since: // The revision is another store's.
+			return uncertain, nil
+		case taken && marks[a.key(Deletion)].Revision <= a.Since && (a.passed(marks) || s.ClusterVersion() >= version.V4):
+			// Another caller has made the log. Its deletion will leave a mark, which the nodes heed from version 4 on.
+			return notMade, nil
+		case outcome == nil && a.Kind == PolicyChange && a.Again != nil && a.passed(marks) && a.fate(marks) == notMade:
+			// Another caller has set the same policy. This one may be an edit of the policy before that, and must then be made anew.
+			return notMade, a.answer(notMade)
+		case a.passed(marks), a.Kind != Creation && !s.exists(a): // What is made later is too new for the revision.
+			return a.fate(marks), nil
+		}
+		var txn Txn
+		switch {
+		case a.Kind == Creation:
+			txn.Then = []Pair{{Key: refusalKey(a.Name), Value: []byte{'0' + format}}}
+		case outcome == nil:
+			txn.Then = a.marking(marks, a.ID)
+		default:
+			txn.Then = a.marking(marks, 0)
+		}
+		if revision, err := s.kv.Commit(t, a.guarded(txn, marks)); err != nil {
+			return uncertain, unreachable(err)
+		} else if revision != 0 {
+			return a.fate(marks), nil
 		}
 	}
-	return errStale // The mark may be that of another attempt, which has made the change after all.
+}
+
+// ChangeID returns an ID that every attempt at the task's change shares, or else a new one.
+func (s *Store) ChangeID(t *loop.Task) uint64 {
+	if a := s.attempts[t]; a != nil && a.ID != 0 {
+		return a.ID
+	}
+	return t.NewID()
 }
 
 // Prepare runs a step that comes before the change itself. It fails if the task's attempt is late, but makes no other attempt so.
@@ -242,82 +319,82 @@ func (s *Store) CheckAttempt(t *loop.Task) error {
 
 // MarkAttempt makes every other attempt late, unless this one is. It comes before a change that is made outside the store.
 func (s *Store) MarkAttempt(t *loop.Task) error {
-	revision, err := s.commit(t, Txn{})
-	switch {
-	case err != nil && !errors.Is(err, errStale):
-		return unreachable(err)
-	case revision == 0:
-		return errStale
+	for {
+		switch revision, err := s.commit(t, Txn{}); {
+		case errors.Is(err, errStale):
+			return err
+		case err != nil:
+			return unreachable(err)
+		case revision != 0:
+			return nil
+		}
 	}
-	return nil
 }
 
-// unmarked returns the conditions on which an attempt is not late.
-func (s *Store) unmarked(t *loop.Task, a *Attempt) ([]Pair, error) {
-	if a == nil || a.Since == 0 {
+// readMarks returns an attempt's marks, and the revision as of which they are.
+func (s *Store) readMarks(t *loop.Task, a *Attempt) (_ storedMarks, now Revision, _ error) {
+	marks, prefixes := storedMarks{}, []string{a.prefix()}
+	if a.Kind == Creation { // This comes first, so that the history is no older than a refusal that ends the attempt.
+		prefixes = slices.Insert(prefixes, 0, refusalKey(a.Name))
+	}
+	for _, prefix := range prefixes {
+		pairs, revision, err := s.kv.Range(t, prefix, 0)
+		if err != nil {
+			return nil, 0, unreachable(err)
+		}
+		for _, pair := range pairs {
+			marks[pair.Key] = pair
+		}
+		now = revision
+	}
+	return marks, now, nil
+}
+
+// unmarked returns an attempt's marks, unless it is late.
+func (s *Store) unmarked(t *loop.Task, a *Attempt) (storedMarks, error) {
+	if a == nil {
 		return nil, nil
 	}
-	marks, now, err := s.kv.Range(t, a.prefix(), 0)
-	if err != nil {
-		return nil, unreachable(err)
-	} else if now < a.Since { // The revision is another store's.
+	marks, now, err := s.readMarks(t, a)
+	switch {
+	case err != nil:
+		return nil, err
+	case now < a.Since, a.passed(marks):
 		return nil, errStale
-	} else if a.Kind == Retirement && s.nodes[a.Name].revision > a.Since { // The node may have joined after a retry found none.
-		return nil, errStale
+	case (a.Kind == Retirement || a.Kind == DrainChange) && a.Since != 0 && s.nodes[a.Name].revision > a.Since:
+		return nil, errStale // The node may have joined after another attempt found none.
 	}
-	// The mark of a log's creation keeps every attempt from the next log of the name.
-	conditions := append(a.keys(), Pair{Key: a.prefix() + string(Creation)})
-	if a.Kind == Creation {
-		conditions[0].Key = refusalKey(a.Name)
-		refusals, _, err := s.kv.Range(t, conditions[0].Key, 0)
-		if err != nil {
-			return nil, unreachable(err)
-		}
-		marks = append(marks, refusals...)
-	}
-	for i := range conditions {
-		for _, mark := range marks {
-			if mark.Key == conditions[i].Key {
-				conditions[i].Revision = mark.Revision
-			}
-		}
-		if conditions[i].Revision > a.Since {
-			return nil, errStale
-		}
-	}
-	return conditions, nil
+	return marks, nil
 }
 
-// neverMarked guesses what [Store.unmarked] would return, if the attempt makes a log with a name that none has had.
+// neverMarked guesses that an attempt has no marks, if it makes a log with a name that none has had.
 // That spares two reads. If a mark exists after all, the commit fails, and the next reads it.
-func (s *Store) neverMarked(a *Attempt) []Pair {
-	if a == nil || a.Kind != Creation || a.Since == 0 || a.Since > s.seen || s.versions[a.Name] != 0 {
-		return nil
-	}
-	return []Pair{{Key: refusalKey(a.Name)}, {Key: a.prefix() + string(Creation)}}
+func (s *Store) neverMarked(a *Attempt) bool {
+	return a != nil && a.Kind == Creation && a.Since <= s.seen && s.versions[a.Name] == 0
 }
 
 // commit is [KV.Commit] as a part of the task's attempt, if it has one.
 func (s *Store) commit(t *loop.Task, txn Txn) (Revision, error) {
-	conditions, err := s.unmarked(t, s.attempts[t])
+	marks, err := s.unmarked(t, s.attempts[t])
 	if err != nil {
 		return 0, err
 	}
-	return s.commitUnmarked(t, txn, conditions)
+	return s.commitUnmarked(t, txn, marks)
 }
 
 // commitUnmarked is [Store.commit], given what [Store.unmarked] has returned.
-func (s *Store) commitUnmarked(t *loop.Task, txn Txn, conditions []Pair) (Revision, error) {
+func (s *Store) commitUnmarked(t *loop.Task, txn Txn, marks storedMarks) (Revision, error) {
 	a := s.attempts[t]
-	txn.If = append(txn.If, conditions...)
-	marks := a != nil && a.leavesMark()
-	if marks {
-		txn.Then = append(txn.Then, a.marks()...)
+	if a == nil {
+		return s.commitInConvoy(t, txn)
+	}
+	txn = a.guarded(txn, marks)
+	decides := !a.preparing && a.Kind != CursorChange
+	if decides {
+		txn.Then = append(txn.Then, a.marking(marks, a.ID)...)
 	}
 	revision, err := s.commitInConvoy(t, txn)
-	if marks && err != nil {
-		a.unheard = true
-	} else if marks && revision != 0 {
+	if decides && revision != 0 {
 		if a.marked = true; a.Since != 0 {
 			a.Since = revision // Its own mark does not stop its next step.
 		}

@@ -46,7 +46,7 @@ func TestALateAttemptDoesNotMakeACursorAgainHoweverLittleTheNodeRemembers(t *tes
 	scenario(t, func(s *stage) {
 		c, since := s.a.Chain("log"), s.store.Revision()
 		set := func(n node, since metastore.Revision) error {
-			attempt := metastore.Attempt{Kind: metastore.CursorChange, Name: "log", Since: since}
+			attempt := metastore.Attempt{Kind: metastore.CursorChange, Name: "log", Cursor: "reader", Since: since}
 			return n.Attempt(s.Task, attempt, func() error { return n.SetCursor(s.Task, c, "reader", 0) })
 		}
 		s.must(nil, s.b.DeleteCursor(s.Task, c, "reader"))
@@ -109,7 +109,7 @@ func TestALateAttemptDoesNotMakeACursorOnceItsRetryHasFoundNoRoom(t *testing.T) 
 		c := s.a.Chain("log")
 		for i := 0; s.b.SetCursor(s.Task, c, fmt.Sprint("reader.", i), 0) == nil; i++ {
 		}
-		attempt := metastore.Attempt{Kind: metastore.CursorChange, Name: "log", Since: s.store.Revision()}
+		attempt := metastore.Attempt{Kind: metastore.CursorChange, Name: "log", Cursor: "reader.late", Since: s.store.Revision()}
 		set := func(n node) api.Error_Code {
 			return api.AsError(n.Attempt(s.Task, attempt, func() error { return n.SetCursor(s.Task, c, "reader.late", 0) })).GetCode()
 		}
@@ -204,7 +204,7 @@ func TestAChainThatNeverRestsDoesNotHoldTheFloorBack(t *testing.T) {
 // The node's transaction wins unheard, and another caller has withdrawn the trim by the time that the node looks.
 func TestAnAttemptThatMayHaveWonSaysSo(t *testing.T) {
 	scenario(t, func(s *stage) {
-		attempt := metastore.Attempt{Kind: metastore.TrimChange, Name: "log", Since: s.store.Revision(), First: true}
+		attempt := metastore.Attempt{Kind: metastore.TrimChange, Name: "log", Since: s.store.Revision(), ID: 7}
 		change := func(t *loop.Task, n *metastore.Store, a metastore.Attempt, edit func(*chain.Chain) *chain.Change) error {
 			return n.Attempt(t, a, func() error {
 				_, err := n.Refresh(t, "log")

@@ -102,11 +102,11 @@ func (s *Store) update(t *loop.Task, name string, edit func(*chain.Chain) (*Txn,
 	for again := false; ; again = true {
 		commit := s.commit
 		if again { // The chain may be busy, and then leaves no time to read the attempt's marks between an edit and its commit.
-			if conditions, err := s.unmarked(t, s.attempts[t]); err == nil {
-				commit = func(t *loop.Task, txn Txn) (Revision, error) { return s.commitUnmarked(t, txn, conditions) }
+			if marks, err := s.unmarked(t, s.attempts[t]); err == nil {
+				commit = func(t *loop.Task, txn Txn) (Revision, error) { return s.commitUnmarked(t, txn, marks) }
 			}
-		} else if conditions := s.neverMarked(s.attempts[t]); conditions != nil {
-			commit = func(t *loop.Task, txn Txn) (Revision, error) { return s.commitUnmarked(t, txn, conditions) }
+		} else if s.neverMarked(s.attempts[t]) {
+			commit = func(t *loop.Task, txn Txn) (Revision, error) { return s.commitUnmarked(t, txn, nil) }
 		}
 		var (
 			version, recorded = s.versions[name], s.Recorded(name)

@@ -46,10 +46,9 @@ func (s *Store) DeleteCursor(t *loop.Task, c *chain.Chain, name string) error {
 
 func (s *Store) changeCursor(t *loop.Task, c *chain.Chain, name string, to *batch.Position) (advanced bool, err error) {
 	attempt := cmp.Or(s.attempts[t], new(Attempt))
-	since, full := attempt.Since, false
+	since := attempt.Since
 	err = s.updateCursors(t, c.ID, func(all *Cursors, log *logCursors, began Revision) (*cursorWrite, error) {
 		old, exists := log.named[name]
-		full = false
 		switch {
 		case since != 0 && old.revision > since && to != nil && *to == old.position: // An earlier attempt may have set it.
 			return nil, nil
@@ -63,20 +62,16 @@ func (s *Store) changeCursor(t *loop.Task, c *chain.Chain, name string, to *batc
 			return nil, api.Errorf(api.Error_TRIMMED, "position %d of log %q is being trimmed, to %d", *to, c.Name, log.floor.position).With(uint64(log.floor.position))
 		case to != nil && !exists:
 			if err := all.checkRoom(log, name); err != nil {
-				full = true
 				return nil, err
 			}
 		}
-		write := &cursorWrite{key: cursorKey(c.ID, name), replaces: old.revision}
+		write := &cursorWrite{key: cursorKey(c.ID, name), replaces: old.revision, change: attempt.ID}
 		if to != nil {
 			write.value, write.forwards = encode(*to), exists && *to >= old.position
 			advanced = exists && *to > old.position
 		}
 		return write, nil
 	})
-	if full && attempt.retried() { // Another attempt may find room later, unless it also finds a deletion.
-		err = cmp.Or(s.DeleteCursor(t, c, name), err)
-	}
 	return advanced, err
 }
 
@@ -139,7 +134,7 @@ func (s *Store) RaiseFloor(t *loop.Task, c *chain.Chain) (floor batch.Position, 
 	return min(floor, c.TrimTarget), err
 }
 
-func withdrawalKey(log string) string { return (&Attempt{Name: log}).prefix() + string(withdrawal) }
+func withdrawalKey(log string) string { return (&Attempt{Name: log}).key(withdrawal) }
 
 // settleFloor adds to a change that withdraws a trim what keeps the floor and the trim point together.
 //
@@ -165,7 +160,8 @@ type cursorWrite struct {
 	key      string
 	value    []byte // nil deletes
 	replaces Revision
-	forwards bool // It moves a cursor forwards.
+	forwards bool   // It moves a cursor forwards.
+	change   uint64 // the ID of the client's change that it makes, if any
 	// condition, if set, is another key that must still have its revision. If the write loses, reread is called.
 	condition *Pair
 	reread    func(*loop.Task) error
@@ -210,11 +206,15 @@ func (s *Store) commitCursors(t *loop.Task, writes ...*cursorWrite) (won bool, _
 	var (
 		txn     Txn
 		deleted []string
+		changes []uint64
 		raise   *cursorWrite // the one that has a condition
 	)
 	for _, w := range writes {
 		if w.value == nil {
 			deleted = append(deleted, w.key)
+		}
+		if w.change != 0 {
+			changes = append(changes, w.change)
 		}
 		if w.condition != nil {
 			raise, txn.If = w, append(txn.If, *w.condition)
@@ -222,11 +222,7 @@ func (s *Store) commitCursors(t *loop.Task, writes ...*cursorWrite) (won bool, _
 		txn.If = append(txn.If, Pair{Key: w.key, Revision: w.replaces})
 		txn.Then = append(txn.Then, Pair{Key: w.key, Value: w.value})
 	}
-	version := versionPair(cursorPrefix)
-	if len(deleted) > 0 { // A watch would not tell of the deletion of a key that is absent.
-		version.Value = encode(deleted)
-	}
-	txn.Then = append(txn.Then, version)
+	txn.Then = append(txn.Then, cursorsVersion(deleted, changes))
 	revision, err := s.commitChecked(t, txn)
 	if err != nil {
 		return false, unreachable(err)
@@ -262,7 +258,7 @@ func (s *Store) DeleteOrphanedCursors(t *loop.Task) error {
 			keys = append(keys, Pair{Key: cursorKey(id, c.Name)})
 		}
 		for some := range slices.Chunk(append(keys, Pair{Key: floorKey(id)}), maxWrites) {
-			if _, err := s.commitChecked(t, Txn{Then: append(some, versionPair(cursorPrefix))}); err != nil {
+			if _, err := s.commitChecked(t, Txn{Then: append(some, cursorsVersion(nil, nil))}); err != nil {
 				return unreachable(err)
 			}
 		}

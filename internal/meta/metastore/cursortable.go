@@ -29,9 +29,10 @@ const (
 
 // Cursors is the mirror of all logs' cursors. The zero value is empty. It is safe for concurrent use.
 type Cursors struct {
-	mu    sync.RWMutex
-	logs  map[uint64]*logCursors // by ID, and none is empty
-	total int
+	mu      sync.RWMutex
+	logs    map[uint64]*logCursors // by ID, and none is empty
+	total   int
+	history history // see cursorattempts.go
 }
 
 type logCursors struct {
@@ -47,15 +48,15 @@ func (log *logCursors) deletedAt(name string) Revision {
 	return max(log.forgotten, log.deleted[name])
 }
 
-// noteDeletions takes the version key, whose value lists the cursors that its transaction deleted, if any.
-func (m *Cursors) noteDeletions(version Pair) error {
+// noteVersion takes the version key. See [cursorsVersion].
+func (m *Cursors) noteVersion(version Pair) error {
 	var keys []string
 	if len(version.Value) > 1 {
 		if err := decode(version, &keys); err != nil {
 			return err
 		}
 	}
-	for _, key := range keys {
+	for _, key := range m.noteChanges(keys, version.Revision) {
 		hex, name, _ := strings.Cut(strings.TrimPrefix(key, cursorPrefix), "/")
 		id, _ := strconv.ParseUint(hex, 16, 64)
 		log := m.logs[id] // A deletion writes the floor, so there is one unless the log is gone.
@@ -90,7 +91,7 @@ func CursorOwner(name string) string {
 	return owner
 }
 
-func (m *Cursors) apply(pairs []Pair, _ Revision, whole bool) error {
+func (m *Cursors) apply(pairs []Pair, revision Revision, whole bool) error {
 	if whole { // That can take long, and the loop must not wait for the lock meanwhile.
 		fresh := new(Cursors)
 		if err := fresh.apply(pairs, 0, false); err != nil {
@@ -101,7 +102,7 @@ func (m *Cursors) apply(pairs []Pair, _ Revision, whole bool) error {
 		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.logs, m.total = fresh.logs, fresh.total
+		m.logs, m.total, m.history.From = fresh.logs, fresh.total, revision
 		return nil
 	}
 	m.mu.Lock()
@@ -117,7 +118,7 @@ func (m *Cursors) apply(pairs []Pair, _ Revision, whole bool) error {
 func (m *Cursors) put(pair Pair) error {
 	hex, name, ok := strings.Cut(strings.TrimPrefix(pair.Key, cursorPrefix), "/")
 	if !ok {
-		return m.noteDeletions(pair)
+		return m.noteVersion(pair)
 	}
 	id, err := strconv.ParseUint(hex, 16, 64)
 	if err != nil {

@@ -19,11 +19,11 @@ import (
 
 // CreateLog implements [api.AdminServer].
 func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api.CreateLogResponse, error) {
-	return change(ctx, s, metastore.Creation, req.Log, req.Attempt, func(t *loop.Task) (*api.CreateLogResponse, error) {
+	return change(ctx, s, metastore.Creation, req.Log, req, done, func(t *loop.Task) (*api.CreateLogResponse, error) {
 		if err := warnOfReplicas(req.Log, req.Layout); err != nil && !req.Confirmed {
 			return nil, err
 		}
-		request := swapRequest(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout)
+		request := swapRequest(ctx, cmp.Or(req.RequestId, req.Attempt.GetId(), t.NewID()), req.Layout)
 		if req.Source != nil {
 			return &api.CreateLogResponse{}, s.Engine.CreateStandby(t, req.Log, request, sourceOf(req.Source))
 		}
@@ -33,10 +33,10 @@ func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api
 
 // DeleteLog implements [api.AdminServer].
 func (s *Server) DeleteLog(ctx context.Context, req *api.DeleteLogRequest) (*api.DeleteLogResponse, error) {
-	return change(ctx, s, metastore.Deletion, req.Log, req.Attempt, func(t *loop.Task) (*api.DeleteLogResponse, error) {
-		if !req.Confirmed {
-			return nil, s.warnOfDeletion(t, req.Log)
-		}
+	if !req.Confirmed {
+		return call(ctx, s, func(t *loop.Task) (*api.DeleteLogResponse, error) { return nil, s.warnOfDeletion(t, req.Log) })
+	}
+	return change(ctx, s, metastore.Deletion, req.Log, req, done, func(t *loop.Task) (*api.DeleteLogResponse, error) {
 		return &api.DeleteLogResponse{}, s.Engine.DeleteLog(t, req.Log, cmp.Or(req.RequestId, t.NewID()))
 	})
 }
@@ -55,13 +55,13 @@ func (s *Server) ListLogs(ctx context.Context, req *api.ListLogsRequest) (*api.L
 
 // Swap implements [api.AdminServer].
 func (s *Server) Swap(ctx context.Context, req *api.SwapRequest) (*api.SwapResponse, error) {
-	return change(ctx, s, metastore.SwapChange, req.Log, req.Attempt, func(t *loop.Task) (*api.SwapResponse, error) {
+	return change(ctx, s, metastore.SwapChange, req.Log, req, nil, func(t *loop.Task) (*api.SwapResponse, error) {
 		if !req.Confirmed {
 			if err := s.warnOfCapacity(t, req.Log, req.Layout.GetProtocol(), false); err != nil {
 				return nil, err
 			}
 		}
-		request := swapRequest(ctx, cmp.Or(req.RequestId, t.NewID()), req.Layout)
+		request := swapRequest(ctx, cmp.Or(req.RequestId, req.Attempt.GetId(), t.NewID()), req.Layout)
 		request.Layout.Thin = req.Confirmed && request.Layout.Replicas == safeReplicas
 		segment, err := s.Engine.Swap(t, req.Log, request)
 		if err != nil {

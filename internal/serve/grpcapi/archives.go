@@ -55,7 +55,7 @@ func (s *Server) warnOfArchivePolicy(t *loop.Task, name string, to chain.Destina
 
 // TakeArchives implements [api.AdminServer].
 func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest) (*api.TakeArchivesResponse, error) {
-	return change(ctx, s, metastore.ArchiveChange, "", req.Attempt, func(t *loop.Task) (*api.TakeArchivesResponse, error) {
+	return change(ctx, s, metastore.ArchiveChange, "", req, nil, func(t *loop.Task) (*api.TakeArchivesResponse, error) {
 		claims, err := s.Engine.Repairer.ClaimArchives(t, "")
 		owned := map[string][]repair.Claim{}
 		for _, c := range claims {
@@ -95,7 +95,7 @@ func (s *Server) TakeArchives(ctx context.Context, req *api.TakeArchivesRequest)
 
 // PurgeArchives implements [api.AdminServer].
 func (s *Server) PurgeArchives(ctx context.Context, req *api.PurgeArchivesRequest) (*api.PurgeArchivesResponse, error) {
-	return change(ctx, s, metastore.ArchiveChange, "", req.Attempt, func(t *loop.Task) (*api.PurgeArchivesResponse, error) {
+	return change(ctx, s, metastore.ArchiveChange, "", req, done, func(t *loop.Task) (*api.PurgeArchivesResponse, error) {
 		garbage, err := s.Engine.Repairer.ArchivedGarbage(t)
 		switch {
 		case err != nil || len(garbage) == 0:

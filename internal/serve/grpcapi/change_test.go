@@ -3,7 +3,9 @@ package grpcapi_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -97,7 +99,17 @@ func TestAChangeWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
 
 		log := method + "-undone"
 		all(log, c.before)
-		require.ErrorIs(t, c.change(d.losingAnswer(method, func() { all(log, c.undo) }), log), client.ErrUnknown, log)
+		var undone string
+		err := c.change(d.losingAnswer(method, func() {
+			all(log, c.undo)
+			undone = d.settings(log)
+		}), log)
+		if method == "Swap" || method == "MoveSegments" { // These have more to do once they are in the store.
+			require.ErrorIs(t, err, client.ErrUnknown, log)
+		} else {
+			require.NoError(t, err, log)
+		}
+		require.Equal(t, undone, d.settings(log), log)
 	}
 	require.NoError(t, second(other.Log("DeleteLog-undone").Tail(ctx)))
 	require.ErrorIs(t, second(other.Log("CreateLog-undone").Tail(ctx)), client.ErrNoSuchLog)
@@ -111,6 +123,21 @@ func TestAChangeWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
 	// Of two that race to make a log, the loser is told so.
 	loser := d.losingAnswer("CreateLog", func() { require.ErrorIs(t, create(d.losingAnswer("CreateLog", func() {}), "log"), client.ErrLogExists) })
 	require.ErrorIs(t, create(loser, "log"), client.ErrLogExists)
+}
+
+// settings describes all that a change can alter of the log with a name.
+func (d *bareConn) settings(log string) string {
+	admin := d.cluster.Client()
+	quotas, err := admin.Quotas(d.ctx)
+	require.NoError(d.t, err)
+	limited := slices.ContainsFunc(quotas, func(q *api.Quota) bool { return q.Logs == log })
+	identity, err := d.Identify(d.ctx, &api.IdentifyRequest{Log: log})
+	if errors.Is(api.AsError(err), client.ErrNoSuchLog) {
+		return fmt.Sprint(limited)
+	}
+	c, err := admin.Log(log).Chain(d.ctx)
+	require.NoError(d.t, err)
+	return fmt.Sprint(limited, identity.GetLogId(), c.Layout.Protocol, c.Policy.RetainBytes, c.PendingTrim, c.Cursors)
 }
 
 // A call is given up, and its only attempt reaches the node after another call has succeeded.
@@ -165,7 +192,7 @@ func TestARetirementWhoseAnswerIsLostIsAskedForOnce(t *testing.T) {
 	cancel := func() { require.NoError(t, other.CancelRetirement(ctx, "n3")) } // The node's copies have nowhere to go, so it is still retiring.
 	require.NoError(t, d.losingAnswer("RetireNode", func() {}).RetireNode(ctx, "n3"))
 	cancel()
-	require.ErrorIs(t, d.losingAnswer("RetireNode", cancel).RetireNode(ctx, "n3"), client.ErrUnknown)
+	require.NoError(t, d.losingAnswer("RetireNode", cancel).RetireNode(ctx, "n3"))
 	require.ErrorContains(t, second(other.Retirement(ctx, "n3")), "is not retiring")
 }
 
@@ -175,7 +202,7 @@ func TestADrainWhoseAnswerIsLostIsAskedForOnce(t *testing.T) {
 	undrain := func() { require.NoError(t, other.UndrainNode(ctx, "n3")) }
 	require.NoError(t, d.losingAnswer("DrainNode", func() {}).DrainNode(ctx, "n3", time.Hour))
 	undrain()
-	require.ErrorIs(t, d.losingAnswer("DrainNode", undrain).DrainNode(ctx, "n3", time.Hour), client.ErrUnknown)
+	require.NoError(t, d.losingAnswer("DrainNode", undrain).DrainNode(ctx, "n3", time.Hour))
 	require.ErrorContains(t, second(other.Drainage(ctx, "n3")), "is not drained")
 }
 

@@ -14,6 +14,9 @@ import (
 func (s *Server) Identify(ctx context.Context, req *api.IdentifyRequest) (*api.IdentifyResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.IdentifyResponse, error) {
 		log, err := s.Engine.Logs.Latest(t, req.Log)
+		if err == nil {
+			err = s.loadMirror(t)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -29,7 +32,7 @@ func (s *Server) SetCursor(ctx context.Context, req *api.SetCursorRequest) (*api
 	if err := ownCursor(ctx, req.Log, req.Name); err != nil {
 		return nil, err
 	}
-	return change(ctx, s, metastore.CursorChange, req.Log, req.Attempt, func(t *loop.Task) (*api.SetCursorResponse, error) {
+	return change(ctx, s, metastore.CursorChange, req.Log, req, recorded[api.SetCursorResponse](s, ref(req)), func(t *loop.Task) (*api.SetCursorResponse, error) {
 		if err := s.Engine.CheckPast(t, ref(req), batch.Position(req.Position), req.AfterSegmentId); err != nil {
 			return nil, err
 		}
@@ -42,7 +45,7 @@ func (s *Server) DeleteCursor(ctx context.Context, req *api.DeleteCursorRequest)
 	if err := ownCursor(ctx, req.Log, req.Name); err != nil {
 		return nil, err
 	}
-	return change(ctx, s, metastore.CursorChange, req.Log, req.Attempt, func(t *loop.Task) (*api.DeleteCursorResponse, error) {
+	return change(ctx, s, metastore.CursorChange, req.Log, req, recorded[api.DeleteCursorResponse](s, ref(req)), func(t *loop.Task) (*api.DeleteCursorResponse, error) {
 		return &api.DeleteCursorResponse{}, s.Engine.DeleteCursor(t, ref(req), req.Name)
 	})
 }

@@ -19,13 +19,16 @@ func (s *Server) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.S
 	} else if req.BytesPerSecond == nil && req.StoredBytes == nil {
 		return nil, api.Errorf(api.Error_INVALID, "a quota needs bytes_per_second, stored_bytes or both")
 	}
-	return change(ctx, s, metastore.QuotaChange, req.Logs, req.Attempt, func(t *loop.Task) (*api.SetQuotaResponse, error) {
-		if err := s.Engine.Store.SetQuota(t, req.Logs, req.BytesPerSecond, req.StoredBytes); err != nil {
-			return nil, err
-		}
+	inForce := func(t *loop.Task) (*api.SetQuotaResponse, error) {
 		ledger := s.Engine.Sequencers.Quotas
 		ledger.Refresh(t)
 		return &api.SetQuotaResponse{Quota: quotaOf(ledger.Use(req.Logs))}, nil
+	}
+	return change(ctx, s, metastore.QuotaChange, req.Logs, req, inForce, func(t *loop.Task) (*api.SetQuotaResponse, error) {
+		if err := s.Engine.Store.SetQuota(t, req.Logs, req.BytesPerSecond, req.StoredBytes); err != nil {
+			return nil, err
+		}
+		return inForce(t)
 	})
 }
 

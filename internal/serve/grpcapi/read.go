@@ -207,7 +207,11 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 
 // Trim implements [api.LogServer].
 func (s *Server) Trim(ctx context.Context, req *api.TrimRequest) (*api.TrimResponse, error) {
-	return change(ctx, s, metastore.TrimChange, req.Log, req.Attempt, func(t *loop.Task) (*api.TrimResponse, error) {
+	again := func(t *loop.Task) (*api.TrimResponse, error) {
+		point, err := s.Engine.RecordLatest(t, ref(req))
+		return &api.TrimResponse{TrimPoint: uint64(point)}, err
+	}
+	return change(ctx, s, metastore.TrimChange, req.Log, req, again, func(t *loop.Task) (*api.TrimResponse, error) {
 		var (
 			point batch.Position
 			err   error

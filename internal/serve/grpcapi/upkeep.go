@@ -18,7 +18,7 @@ import (
 
 // RetireNode implements [api.AdminServer].
 func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*api.RetireNodeResponse, error) {
-	return change(ctx, s, metastore.Retirement, req.Node, req.Attempt, func(t *loop.Task) (*api.RetireNodeResponse, error) {
+	return change(ctx, s, metastore.Retirement, req.Node, req, done, func(t *loop.Task) (*api.RetireNodeResponse, error) {
 		if req.Cancel {
 			return &api.RetireNodeResponse{}, s.Engine.Repairer.CancelRetirement(t, req.Node)
 		}
@@ -28,7 +28,7 @@ func (s *Server) RetireNode(ctx context.Context, req *api.RetireNodeRequest) (*a
 
 // DrainNode implements [api.AdminServer].
 func (s *Server) DrainNode(ctx context.Context, req *api.DrainNodeRequest) (*api.DrainNodeResponse, error) {
-	return change(ctx, s, metastore.DrainChange, req.Node, req.Attempt, func(t *loop.Task) (*api.DrainNodeResponse, error) {
+	return change(ctx, s, metastore.DrainChange, req.Node, req, done, func(t *loop.Task) (*api.DrainNodeResponse, error) {
 		if req.Cancel {
 			return &api.DrainNodeResponse{}, s.Engine.UndrainNode(t, req.Node)
 		}
@@ -42,7 +42,7 @@ func (s *Server) MoveSegments(ctx context.Context, req *api.MoveSegmentsRequest)
 	if req.Before == nil && req.Protocol != "" && req.Protocol != api.ArchiveProtocol {
 		kind = metastore.Migration
 	}
-	return change(ctx, s, kind, req.Log, req.Attempt, func(t *loop.Task) (*api.MoveSegmentsResponse, error) {
+	return change(ctx, s, kind, req.Log, req, nil, func(t *loop.Task) (*api.MoveSegmentsResponse, error) {
 		if err := s.mayArchive(ctx, t, req.Log, req.Location, req.Mirror); err != nil {
 			return nil, err
 		}
@@ -117,7 +117,7 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 		policy.Archive = chain.Destination{Protocol: api.ArchiveProtocol, Location: p.ArchiveTo, Mirror: p.ArchiveMirror}
 		policy.ArchiveAfter = p.ArchiveAfter.AsDuration()
 	}
-	return change(ctx, s, metastore.PolicyChange, req.Log, req.Attempt, func(t *loop.Task) (*api.SetPolicyResponse, error) {
+	return change(ctx, s, metastore.PolicyChange, req.Log, req, recorded[api.SetPolicyResponse](s, ref(req)), func(t *loop.Task) (*api.SetPolicyResponse, error) {
 		if err := s.mayArchive(ctx, t, req.Log, p.GetArchiveTo(), p.GetArchiveMirror()); err != nil {
 			return nil, err
 		}
@@ -146,18 +146,22 @@ func describePolicy(p chain.Policy) *api.Policy {
 
 // ConfirmLog implements [api.AdminServer].
 func (s *Server) ConfirmLog(ctx context.Context, req *api.ConfirmLogRequest) (*api.ConfirmLogResponse, error) {
-	return change(ctx, s, metastore.Confirmation, req.Log, req.Attempt, func(t *loop.Task) (*api.ConfirmLogResponse, error) {
+	return change(ctx, s, metastore.Confirmation, req.Log, req, done, func(t *loop.Task) (*api.ConfirmLogResponse, error) {
 		return &api.ConfirmLogResponse{}, s.Engine.ConfirmLog(t, ref(req))
 	})
 }
 
 // AcceptLoss implements [api.AdminServer].
 func (s *Server) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
-	return change(ctx, s, metastore.LossChange, req.Log, req.Attempt, func(t *loop.Task) (*api.AcceptLossResponse, error) {
+	accept := func(t *loop.Task) (*api.AcceptLossResponse, error) {
 		lost, err := s.Engine.AcceptLossKeeping(t, ref(req), req.Segment, (*batch.Position)(req.GiveUpFrom), req.KeepEntries)
 		return &api.AcceptLossResponse{
 			From: uint64(lost.From), To: uint64(lost.To), Batches: lost.Batches, KeptEntries: lost.Kept, SavedEntries: lost.Saved, SavedTo: lost.File,
 			OutOfReach: lost.OutOfReach, Pending: lost.Pending, EndFound: lost.EndFound,
 		}, err
-	})
+	}
+	if req.GiveUpFrom == nil { // A question changes nothing.
+		return write(ctx, s, accept)
+	}
+	return change(ctx, s, metastore.LossChange, req.Log, req, nil, accept)
 }

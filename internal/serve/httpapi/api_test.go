@@ -127,7 +127,7 @@ func TestSlowRequestsAreCutOffButAFollowerIsNot(t *testing.T) {
 	assert.Contains(t, next(), "before")
 	assert.Contains(t, next(), "after")
 
-	s.ok(t, "DELETE /v1/logs/a?confirmed=true", "")
+	s.ok(t, "DELETE /v1/logs/a?confirmed=true&"+s.revision(t), "")
 	assert.Equal(t, "NO_SUCH_LOG", errorCode(t, next()))
 	assert.Empty(t, next())
 	assert.ErrorIs(t, lines.Err(), io.ErrUnexpectedEOF, "a read that fails must not look complete")

@@ -29,7 +29,7 @@ func TestABodyMayNotContradictTheURL(t *testing.T) {
 		assert.Contains(t, answer, "body", call)
 	}
 	require.Contains(t, s.ok(t, "GET /v1/logs/orders/tail", ""), `"tail":3,"trim_point":0`)
-	require.Contains(t, s.ok(t, "POST /v1/logs/orders/trim", `{"log": "orders", "before": 2}`), `"trim_point":2`)
+	require.Contains(t, s.ok(t, "POST /v1/logs/orders/trim?"+s.revision(t), `{"log": "orders", "before": 2}`), `"trim_point":2`)
 }
 
 func TestAReadMayHaveAChunkedBodyOnlyIfThatIsEmpty(t *testing.T) {

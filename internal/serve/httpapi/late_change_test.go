@@ -45,7 +45,11 @@ func TestAChangeThatArrivesLateDoesNothing(t *testing.T) {
 		}
 		all := func(lines []string) {
 			for _, line := range lines {
-				status, answer := send(s, line, "")
+				revision := s.revision(t)
+				if line == fill {
+					revision = ""
+				}
+				status, answer := send(s, line, revision)
 				require.Equal(t, http.StatusOK, status, "%s: %s: %s", log, line, answer)
 			}
 		}
@@ -63,6 +67,28 @@ func TestAChangeThatArrivesLateDoesNothing(t *testing.T) {
 	s.ok(t, "DELETE /v1/nodes/n4/retire?"+revision, "")
 	_, answer := late.do(t, "POST /v1/nodes/n4/retire?"+revision, "")
 	require.Equal(t, "STALE", errorCode(t, answer), answer)
+}
+
+// Nothing would tell a late copy of these requests from a new one.
+func TestAChangeThatCanDestroyEntriesNeedsARevision(t *testing.T) {
+	_, sites := start(t)
+	s := sites["n1"]
+	s.ok(t, "PUT /v1/logs/orders", "")
+	s.ok(t, "POST /v1/logs/orders/entries", `{"entries": ["a", "b"]}`)
+	s.ok(t, "PUT /v1/logs/orders/cursors/c", `{"position": 1}`)
+	for request, body := range map[string]string{
+		"POST /v1/logs/orders/trim":             `{"before": 1}`,
+		"POST /v1/logs/orders/trim?revision=0":  `{"before": 1}`,
+		"DELETE /v1/logs/orders/cursors/c":      "",
+		"DELETE /v1/logs/orders?confirmed=true": "",
+	} {
+		_, answer := s.do(t, request, body)
+		require.Equal(t, "INVALID", errorCode(t, answer), request)
+		require.Contains(t, answer, "GET /v1/revision", request)
+	}
+	chain := s.ok(t, "GET /v1/logs/orders/chain", "")
+	require.Contains(t, chain, `"trim_point":0`)
+	require.Contains(t, chain, `"cursors":{"c":1}`)
 }
 
 func (s site) revision(t *testing.T) string {

@@ -39,7 +39,7 @@ func TestARetriedAppendCanKeepToTheLogThatAReadNames(t *testing.T) {
 	body := fmt.Sprintf(`{"entries": ["paid"], "log_id": %s}`, read.Header.Get("Log-Id"))
 	s.ok(t, "POST /v1/logs/orders/entries", body, "Idempotency-Key", "k")
 
-	s.ok(t, "DELETE /v1/logs/orders?confirmed=true", "")
+	s.ok(t, "DELETE /v1/logs/orders?confirmed=true&"+s.revision(t), "")
 	s.ok(t, "PUT /v1/logs/orders", "")
 	_, answer := s.do(t, "POST /v1/logs/orders/entries", body, "Idempotency-Key", "k")
 	require.Equal(t, "NO_SUCH_LOG", errorCode(t, answer), answer)

@@ -16,6 +16,7 @@ from switchyard._call import Request, Response, call, retrying
 from switchyard._closed import ClosedWriters
 from switchyard._connection import Connection
 from switchyard._credentials import Credentials, StrPath
+from switchyard._failures import unknown_outcome
 from switchyard._iterators import Chunks, Entries
 from switchyard._nodes import Nodes
 from switchyard._read import Entry, Reader
@@ -359,20 +360,21 @@ async def _change(
 ) -> Response:
     """Makes a change, with a revision from before it, so that an attempt which a node gets round to late does nothing.
 
-    It takes a new revision for as long as other changes come between the two, but not after an attempt that had no
-    answer. That one may have made the change, and another caller have undone it since.
+    A request may be repeated on its way, unknown to the client. So it takes a new revision only when a node has proved
+    that the change was not made with the old one. Otherwise another caller may have undone the change since.
     """
+    change_id = secrets.randbits(64) | 1
 
     async def attempt(node: Connection) -> Response:
         metadata = router.nodes.credentials.metadata()
-        if request.HasField("attempt"):
-            request.attempt.first = False
-        elif isinstance(request, log_pb2.TrimRequest | log_pb2.SetCursorRequest | log_pb2.DeleteCursorRequest):
-            found = await node.log.Identify(log_pb2.IdentifyRequest(log=request.log), metadata=metadata)
-            request.log_id = request.log_id or found.log_id  # No retry may reach a later log of the same name.
-            request.attempt.revision, request.attempt.first = found.revision, True
-        else:
-            request.attempt.revision, request.attempt.first = await _revision(node, metadata), True
+        if not request.HasField("attempt"):
+            if isinstance(request, log_pb2.TrimRequest | log_pb2.SetCursorRequest | log_pb2.DeleteCursorRequest):
+                found = await node.log.Identify(log_pb2.IdentifyRequest(log=request.log), metadata=metadata)
+                request.log_id = request.log_id or found.log_id  # No retry may reach a later log of the same name.
+                request.attempt.revision = found.revision
+            else:
+                request.attempt.revision = await _revision(node, metadata)
+            request.attempt.id = change_id
         return await method(node)(request, metadata=metadata)
 
     rounds = 0
@@ -381,11 +383,16 @@ async def _change(
             try:
                 return await retrying(router, attempt, STALL, changes=True)
             except errors.Stale as stale:
-                if not request.attempt.first or stale.may_have_changed:
+                if not stale.not_made:
                     raise errors.Unknown(
-                        "the outcome is unknown: an attempt had no answer, and the same thing may have been changed "
-                        "since; see how it stands, and repeat the call if it is still wanted"
+                        "the outcome is unknown: the same thing has been changed meanwhile, perhaps after this change "
+                        "was made; see how it stands, and repeat the call if it is still wanted"
                     ) from None
+            except errors.Unauthenticated as refusal:
+                # The credentials were good for the revision, and so perhaps for a copy of the change.
+                if request.HasField("attempt"):
+                    raise unknown_outcome(refusal) from None
+                raise
             request.ClearField("attempt")
             rounds += 1
             await asyncio.sleep(backoff(rounds))

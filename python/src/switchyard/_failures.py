@@ -52,6 +52,8 @@ def from_message(error: log_pb2.Error) -> errors.Error:
         setattr(made, field, getattr(error, field) or error.value == 1)  # An older node sets only the value.
     if isinstance(made, errors.Refused):
         made.at_stored_quota = error.at_stored_quota
+    elif isinstance(made, errors.Stale):
+        made.not_made = error.not_made
     return made
 
 

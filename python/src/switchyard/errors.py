@@ -175,4 +175,6 @@ class Stale(Error):
 
     code = log_pb2.Error.STALE
     may_have_changed = False
-    """The attempt itself may have made the change."""
+    """Some attempt has made the change, or may have."""
+    not_made = False
+    """No attempt with this revision has made the change, and none ever will."""

@@ -1262,30 +1262,36 @@ Global___GetRevisionResponse: _TypeAlias = GetRevisionResponse  # noqa: Y015
 
 @_typing.final
 class Attempt(_message.Message):
-    """An Attempt keeps a change from being made late, as by a node that was paused with the request
-    in its socket while the client retried at another and went on. A request without one is
-    carried out whenever it arrives, like an append without a token.
+    """An Attempt keeps a change from being made twice or late, as when a proxy repeats the request, or a
+    node is paused with it in its socket. A change that can destroy entries is INVALID without one.
+    Any other is then carried out whenever it arrives, like an append without a token.
     """
 
     DESCRIPTOR: _descriptor.Descriptor
 
     REVISION_FIELD_NUMBER: _builtins.int
     FIRST_FIELD_NUMBER: _builtins.int
+    ID_FIELD_NUMBER: _builtins.int
     revision: _builtins.int
-    """What GetRevision or Identify gave, before the change was first sent or since it was last STALE. The change is
+    """What GetRevision or Identify gave, before the change was first sent or since it was last not_made. The change is
     STALE if the same thing has been changed after that, or another attempt at this change has had its answer.
     """
     first: _builtins.bool
-    """No other attempt has been sent with this revision. That spares the node a write."""
+    """Leave this unset. No sender can know that a request has not been repeated on its way."""
+    id: _builtins.int
+    """A random number, the same in every attempt at one change, by which a node can tell whether that change has
+    been made. With none, requests that are alike and have one revision count as one change.
+    """
     def __init__(
         self,
         *,
         revision: _builtins.int = ...,
         first: _builtins.bool = ...,
+        id: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["first", b"first", "revision", b"revision"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["first", b"first", "id", b"id", "revision", b"revision"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1511,8 +1517,7 @@ class Error(_message.Message):
         """The batch was not appended, because an earlier one in its pipeline failed."""
         STALE: Error._Code.ValueType  # 22
         """What the request would change has been changed since the revision in its Attempt, perhaps
-        by an earlier attempt. A new revision would make the change twice, if an earlier attempt
-        had no answer or may_have_changed is set. Otherwise send it with one.
+        by an earlier attempt. Send it with a new revision only if not_made is set.
         """
         FORKED: Error._Code.ValueType  # 40
         """The log does not have the entry that the reader last got: it was restored without that entry, and gives
@@ -1574,8 +1579,7 @@ class Error(_message.Message):
     """The batch was not appended, because an earlier one in its pipeline failed."""
     STALE: Error.Code.ValueType  # 22
     """What the request would change has been changed since the revision in its Attempt, perhaps
-    by an earlier attempt. A new revision would make the change twice, if an earlier attempt
-    had no answer or may_have_changed is set. Otherwise send it with one.
+    by an earlier attempt. Send it with a new revision only if not_made is set.
     """
     FORKED: Error.Code.ValueType  # 40
     """The log does not have the entry that the reader last got: it was restored without that entry, and gives
@@ -1621,6 +1625,7 @@ class Error(_message.Message):
     MAY_HAVE_CHANGED_FIELD_NUMBER: _builtins.int
     FORGOTTEN_FIELD_NUMBER: _builtins.int
     AT_STORED_QUOTA_FIELD_NUMBER: _builtins.int
+    NOT_MADE_FIELD_NUMBER: _builtins.int
     code: Global___Error.Code.ValueType
     message: _builtins.str
     value: _builtins.int
@@ -1639,11 +1644,13 @@ class Error(_message.Message):
     before it was deleted. Without this, a reader may have seen them there.
     """
     may_have_changed: _builtins.bool
-    """With STALE: this very attempt may have made the change, so do not send it with a new revision."""
+    """With STALE: some attempt has made the change, or may have, so do not send it with a new revision."""
     at_stored_quota: _builtins.bool
     """With no_room_for_oldest: the limit is a quota of bytes stored. If that was the batch's only attempt, no batch
     behind it has landed either. It may then be divided, and all be sent under a new name.
     """
+    not_made: _builtins.bool
+    """With STALE: no attempt with this revision has made the change, and none ever will."""
     @_builtins.property
     def forgotten(self) -> Global___Error.Forgotten:
         """With ALREADY_LANDED, unless the batches landed before cluster version 3."""
@@ -1660,10 +1667,11 @@ class Error(_message.Message):
         may_have_changed: _builtins.bool = ...,
         forgotten: Global___Error.Forgotten | None = ...,
         at_stored_quota: _builtins.bool = ...,
+        not_made: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["forgotten", b"forgotten"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["at_stored_quota", b"at_stored_quota", "attempt_did_not_land", b"attempt_did_not_land", "code", b"code", "forgotten", b"forgotten", "may_have_changed", b"may_have_changed", "message", b"message", "no_room_for_oldest", b"no_room_for_oldest", "none_reached_log", b"none_reached_log", "value", b"value"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["at_stored_quota", b"at_stored_quota", "attempt_did_not_land", b"attempt_did_not_land", "code", b"code", "forgotten", b"forgotten", "may_have_changed", b"may_have_changed", "message", b"message", "no_room_for_oldest", b"no_room_for_oldest", "none_reached_log", b"none_reached_log", "not_made", b"not_made", "value", b"value"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
