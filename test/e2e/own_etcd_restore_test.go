@@ -146,6 +146,15 @@ func restoreEmptyDisksOfAnOlderEtcd(t *testing.T, oneFirst bool) {
 
 // n3 has lost its disk, and is started without a restore. n1 was killed when it had only begun to fill the store.
 func TestANodeThatWasNotRestoredWaitsUntilAnOwnEtcdHasBeenFilled(t *testing.T) {
+	restoreBesideAWaitingNode(t, false)
+}
+
+// n3 has waited for seconds, which says nothing about the restore to n2.
+func TestARestoredDiskJoinsAnOwnEtcdAfterANodeThatHasWaitedForIt(t *testing.T) {
+	restoreBesideAWaitingNode(t, true)
+}
+
+func restoreBesideAWaitingNode(t *testing.T, inTurn bool) {
 	t.Parallel()
 	store := etcdtest.Start(t, etcd.Metadata)
 	c := start(t, localcluster.Config{Nodes: 3, Metadata: store.Endpoints()})
@@ -174,7 +183,13 @@ func TestANodeThatWasNotRestoredWaitsUntilAnOwnEtcdHasBeenFilled(t *testing.T) {
 		return bytes.Contains(must(os.ReadFile(n3.Log))(t), []byte("waiting for a restored node"))
 	})
 
-	c.restart(t, c.Nodes()[:2]...)
+	restored := c.Nodes()[:2]
+	if inTurn {
+		require.NoError(t, restored[0].Start())
+		require.NoError(t, n3.WaitReady(bounded(t)))
+		restored[0].Kill() // Only n3 is left to answer.
+	}
+	c.restart(t, restored...)
 	require.NoError(t, n3.WaitReady(bounded(t)))
 	require.Equal(t, []string{"n1", "n2"}, c.vouchAsTold(t, "orders", c.Nodes()...))
 	log := dial(t, c.Endpoints()).Log("orders")
