@@ -90,7 +90,7 @@ client certificate instead: see --client-grant.`,
 	// journal/outvoting.md.
 	cmd.Flags().BoolVar(&f.single, "single-replica", false, "this is the only replica: write snapshots and trim with no other to confirm its state")
 	cmd.Flags().DurationVar(&f.checkEvery, "check-every", replica.DefaultReportInterval, "how often the replicas compare their checksums")
-	cmd.Flags().DurationVar(&f.recoveryDelay, "recovery-delay", replica.DefaultRecoveryDelay, "after an accepted loss, how long to listen for replicas that still hold the lost entries")
+	cmd.Flags().DurationVar(&f.recoveryDelay, "recovery-delay", replica.DefaultRecoveryDelay, "after an accepted loss, how long to listen for replicas that still hold the lost entries, before asking for 'switchyard db vouch'")
 	cmd.Flags().DurationVar(&f.logTimeout, "log-timeout", configdb.DefaultLogTimeout, "how long the log may be out of reach before the replica ends its watches and fails its health check")
 	// Certificates turn on TLS and access control for etcd's clients, at a cost that was not measured for the database. That is off
 	// because someone must make them first. Turn it on for any replica that is not on loopback. See journal/security.md.
@@ -103,7 +103,7 @@ client certificate instead: see --client-grant.`,
 	must(cmd.Flags().MarkHidden("json"))
 	refuseZero(cmd.Flags(), "history", "quota", "max-request", "check-every", "recovery-delay", "log-timeout")
 	takeSettings(cmd)
-	cmd.AddCommand(newDBSkipCommand(), newDBVouchCommand(), newDBRejudgeCommand(), newDBBumpCommand(), newDBUpgradeCommand(), newDBSnapshotsCommand(), newDBImportCommand(), newDBForkCommand())
+	cmd.AddCommand(newDBStatusCommand(), newDBSkipCommand(), newDBVouchCommand(), newDBRejudgeCommand(), newDBBumpCommand(), newDBUpgradeCommand(), newDBSnapshotsCommand(), newDBImportCommand(), newDBForkCommand())
 	return cmd
 }
 

@@ -14,15 +14,14 @@ import (
 func newDBVouchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "vouch LOG REPLICA",
-		Short: "After an accepted loss, go on from a replica whose state no other can confirm",
-		Long: `After an accepted loss, go on from a replica whose state no other can confirm. It works
+		Short: "After an accepted loss, choose the replica whose state the database goes on from",
+		Long: `After an accepted loss, choose the replica whose state the database goes on from. It works
 for any database that is built on package replica.
 
-Replicas wait for this if one holds commands that the log has lost, but is alone, is too
-far ahead of the others to compare states, or is in a tie. They also wait for a replica
-that is not heard: start that one if you can. Those that wait log the names and positions.
-Choose the furthest, unless you doubt it: all take its state, and what only replicas
-further on hold is lost.`,
+The replicas wait for this unless they can get past the lost entries with nothing given up.
+They cannot know of every replica that holds lost commands, so first start all that you can.
+'switchyard db status' then lists them. Choose the furthest, unless you doubt it: all take
+its state, and the lost commands that it lacks are given up.`,
 		Example: `  switchyard db vouch config db1/10.0.0.9:2379`,
 		Args:    takes("LOG", "REPLICA"),
 	}

@@ -136,6 +136,8 @@ func (db *DB) unhealthy() (reason string) {
 		return replica.ErrDiverged.Error()
 	case errors.Is(uncertainty, replica.ErrTied):
 		return replica.ErrTied.Error()
+	case uncertainty != nil && db.Status().AwaitsVouch:
+		return "the log has lost entries, and the replica waits for 'switchyard db vouch'"
 	case uncertainty != nil:
 		return replica.ErrRecovering.Error()
 	case !db.contact.Load().inTouch:

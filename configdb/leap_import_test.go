@@ -65,6 +65,8 @@ func TestNoRevisionIsReusedAfterALossThatTakesTheImport(t *testing.T) {
 	// The log's only replica cannot compare its disk with what n4 heard of it.
 	require.Eventually(t, func() bool { return cluster.Client().VouchNode(ctx, "n1") == nil }, testTimeout, 10*time.Millisecond)
 
+	config.Replica.Name = "fresh"
+	vouchFor(t, log, "fresh")
 	consentToAll(t, log) // The operator has forgotten the import. The clock covers the revisions of any etcd.
 	c := connect(t, serve(t, log, config))
 	watch := c.Watch(ctx, "role", clientv3.WithRev(seen+1))

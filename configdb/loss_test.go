@@ -1,7 +1,9 @@
 package configdb_test
 
 import (
+	"context"
 	"fmt"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +20,16 @@ import (
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
+// vouchFor plays the operator in the background. The test fails unless the replica waits for that.
+func vouchFor(t *testing.T, log *client.Log, name string) {
+	ctx := context.WithoutCancel(t.Context())
+	var operator sync.WaitGroup
+	t.Cleanup(operator.Wait)
+	operator.Go(func() {
+		assert.Eventually(t, func() bool { return replica.Vouch(ctx, log, name) == nil }, testTimeout, 10*time.Millisecond)
+	})
+}
+
 // With no store for snapshots, the replicas have to take back the writes that the log
 // loses, once the operator says so.
 func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
@@ -33,7 +45,8 @@ func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 		}, testTimeout, 10*time.Millisecond)
 		return segment
 	}
-	live := connect(t, serve(t, log, config))
+	db, endpoint := serveDB(t, log, config)
+	live, handler := connect(t, endpoint), must(db.NewHandler())(t)
 	must(live.Put(ctx, "kept", "v"))(t)
 
 	for round := range 2 {
@@ -53,12 +66,12 @@ func TestAfterALossNoRevisionIsReusedAndWatchersListAgain(t *testing.T) {
 			return err == nil
 		}, testTimeout, 10*time.Millisecond)
 
+		require.Eventually(t, func() bool { return db.Status().AwaitsVouch }, testTimeout, 10*time.Millisecond)
+		health := httptest.NewRecorder()
+		handler.ServeHTTP(health, httptest.NewRequest("GET", "/health", nil))
+		require.Contains(t, health.Body.String(), "switchyard db vouch")
 		config.Replica.Name = fmt.Sprint("fresh", round)
-		var operator sync.WaitGroup
-		operator.Go(func() {
-			assert.Eventually(t, func() bool { return replica.Vouch(ctx, log, fmt.Sprint("fresh", round)) == nil }, testTimeout, 10*time.Millisecond)
-		})
-		t.Cleanup(operator.Wait)
+		vouchFor(t, log, config.Replica.Name)
 		fresh := connect(t, serve(t, log, config))
 		resp := <-watch
 		require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted)

@@ -186,6 +186,8 @@ func TestALossOfOtherKeysChangesNoComparisonOfRevisions(t *testing.T) {
 				_, err := log.AcceptLoss(t.Context(), lost.Number, 0)
 				return err == nil
 			}, testTimeout, 10*time.Millisecond)
+			config.Replica.Name = "fresh"
+			vouchFor(t, log, "fresh")
 			consentToAll(t, log)
 			c = connect(t, serve(t, log, config))
 			require.Equal(t, before, contents(t, c))

@@ -353,7 +353,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Healthy replicas take acknowledged writes back, long after a loss that they had passed](bugs/writes-beyond-gap-taken-back.md) | DB4, a loss | Fixed |
 | [Replicas exit when a restore voids their access token, with writes that only they held](bugs/replica-exits-without-token.md) | DB3, a loss | Fixed |
 | [Replicas that stopped an entry apart keep none of what the log has lost](bugs/replicas-one-entry-apart.md) | DB9, a loss | Fixed |
-| [Writes that only one replica holds are taken back after a loss](bugs/lone-holder-taken-back.md) | Found in a review, a loss | **Partly fixed** |
+| [Writes that only one replica holds are taken back after a loss](bugs/lone-holder-taken-back.md) | Found in a review, a loss | Fixed |
 | [A replica that starts from a copy of another's snapshots has no cursor, and a trim destroys the database](bugs/replica-without-cursor.md) | Found later, a loss | Fixed |
 | [A replica of a deleted log trims the next log of that name](bugs/replica-trims-next-log.md) | Found later, a loss | Fixed |
 | [The skip that an error asks for takes acknowledged commands away](bugs/raftfsm-blames-batch.md) | DB12, a loss | Fixed |

@@ -24,10 +24,11 @@ is in the command instead, and a correction can leave out anything: forged repor
 
 The first design had a second kind of entry, which named the snapshot to go on from. That turned out to be the same statement as "leave out what is lost after that snapshot", so there is only one.
 
-The choice could have been an operator's command. It is automatic because the operator has already accepted the loss, and because the best state is usually in the memory of replicas that are
-still running, which only they can save. A timer, `RecoveryDelay`, decides how long the others listen for them. It cannot make replicas differ, since the first correction in the log binds all.
+The choice could have been an operator's command. It was made automatic because the operator has already accepted the loss, and because the best state is usually in the memory of replicas that are
+still running, which only they can save. A timer, `RecoveryDelay`, decided how long the others listened for them. It could not make replicas differ, since the first correction in the log binds all.
 
-At first the furthest replica was not chosen if it was alone, which gave up writes that it had acknowledged. Now [all wait for it, or for the operator](bugs/lone-holder-taken-back.md).
+At first the furthest replica was not chosen if it was alone, which gave up writes that it had acknowledged. Three rounds of patches then had the others look for it, and each missed a case.
+So [the choice is now always the operator's](bugs/lone-holder-taken-back.md), and the timer says only when to ask.
 
 ## The config database's revision
 

@@ -51,15 +51,13 @@ type appliedPosition struct {
 	// more often than a snapshot falls due would never take one, and never trim.
 	SinceSnapshot int64  `json:",omitempty"`
 	Recent        recent `json:",omitempty"`
-	// Peers has the position of each other replica's last report. See [holders].
-	Peers map[string]uint64 `json:",omitempty"`
 	// Stored is the last snapshot that the log has told of.
 	Stored storedSnapshot `json:",omitzero"`
 	versions
 }
 
 func (b *appliedPosition) encode() []byte {
-	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot, b.Recent.last(durableBytes), b.Peers, b.Stored, b.versions})
+	encoded, _ := json.Marshal(appliedPosition{b.point, b.Plan, b.Checks.essential(), b.SnapshotSize, b.SinceSnapshot, b.Recent.last(durableBytes), b.Stored, b.versions})
 	return encoded
 }
 
@@ -76,7 +74,7 @@ func (r *Replica[R]) reopen(ctx context.Context) (bool, error) {
 	if err != nil || len(encoded) == 0 {
 		return false, err
 	}
-	mark := appliedPosition{Peers: map[string]uint64{}}
+	var mark appliedPosition
 	if err := json.Unmarshal(encoded, &mark); err != nil {
 		return false, fmt.Errorf("%w: its applied position is malformed: %w", ErrWrongState, err)
 	}

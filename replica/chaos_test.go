@@ -484,8 +484,9 @@ func (c *chaos) loseEntries(s *slot, atTail bool) {
 	c.awaitTrimmed()
 }
 
-// vouch plays the operator, but only where the replicas cannot do without one: a single replica is furthest,
-// and a restart has left it without some of the commands that the next lacks. Any other wait fails the test.
+// vouch plays the operator. It chooses the furthest replica once all four wait with one state. Where their
+// states differ, it does so only if the replicas cannot do without it: a single replica is furthest, and a restart
+// has left it without some of the commands that the next lacks. Any other wait fails the test.
 func (c *chaos) vouch(ctx context.Context) {
 	const keptCommands = (2 << 10) / (20 + 108 + 32) // with the entry's header, and the replica's own notes
 	for sleep.For(ctx, time.Second) {
@@ -495,7 +496,8 @@ func (c *chaos) vouch(ctx context.Context) {
 		}
 		ranked := slices.SortedFunc(maps.Keys(counts), func(a, b *slot) int { return cmp.Compare(counts[b], counts[a]) })
 		furthest, next := ranked[0], counts[ranked[1]]
-		if furthest.resumedAt.Load() > next+keptCommands && replica.Vouch(ctx, c.config.Log, furthest.name) == nil {
+		alike := counts[furthest] == counts[ranked[len(ranked)-1]]
+		if (alike || furthest.resumedAt.Load() > next+keptCommands) && replica.Vouch(ctx, c.config.Log, furthest.name) == nil {
 			c.Log("vouched for", furthest.name, "with", counts[furthest], "commands, where the next has", next)
 		}
 	}

@@ -37,8 +37,6 @@ type report struct {
 	// counts against nobody, or two wrong replicas could silence a right one as soon
 	// as the rest of the majority was away.
 	Outvoted bool `json:",omitempty"`
-	// Named says that the name was given, and so outlasts a restart.
-	Named bool `json:",omitempty"`
 	// Commands is its [Config.CommandVersion].
 	Commands uint64 `json:",omitempty"`
 	// AsksFirst is always set. See older.go.
@@ -125,7 +123,7 @@ func (cs checks) turnout() (most int) {
 func (r *Replica[R]) checksum() uint64 { return fold(r.History, r.digest.Sum) }
 
 func (r *Replica[R]) ownReport() report {
-	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted(), r.named, r.config.CommandVersion, true, r.machineType}
+	return report{r.Position, r.checksum(), r.digest.Version, r.config.Name, r.proposals.proposer, r.Checks.dispute().outvoted(), r.config.CommandVersion, true, r.machineType}
 }
 
 // openCheck takes part in the check whose entry has just been passed.
@@ -135,14 +133,12 @@ func (r *Replica[R]) openCheck() {
 	r.Checks = r.Checks.with(c)
 	if r.Position > r.startTail {
 		r.checked, r.unchecked = time.Now(), false
-		r.known.Store(true)
 		r.tell(kindReport, own)
 	}
 }
 
 // count adds a report to its check, and acts on the verdict. The lock is held for writing.
 func (r *Replica[R]) count(other report) {
-	r.notePeer(other)
 	r.noteVersion(other)
 	c := r.countIn(r.Checks, other)
 	if c == nil {

@@ -24,14 +24,14 @@ import (
 //  2. Replicas that hold lost entries write a snapshot, if another confirms their
 //     state. They keep saying so, and the stuck replicas wait for them. Those that have
 //     stopped apart first pass each other their [recent] commands.
-//  3. After RecoveryDelay with nothing to wait for, a stuck replica appends a
-//     correction that leaves out what is lost after the newest snapshot. If any replica
-//     may hold some of that (see [holders]), it waits for [Vouch] instead.
+//  3. After RecoveryDelay with nothing to wait for, the stuck replicas ask for a [Vouch].
+//     The one that is chosen saves its state, and appends a correction that leaves out
+//     what is lost after that.
 //  4. Before any replica obeys that correction, it may have a [question] for the operator.
 //
-// The delay decides only how much is saved. The first correction in the log binds
-// every replica, whoever was slow. If a snapshot reaches beyond the gap, the stuck
-// replicas restore it, and the database has lost nothing.
+// No replica can prove that no other holds lost commands, so none appends a correction
+// unless it is chosen. The first correction in the log binds every replica. If a snapshot
+// reaches beyond the gap, the stuck replicas restore it, and need neither a vouch nor a correction.
 
 // stuck is the message of step 1. A replica beyond the gap answers with one, as a report.
 type stuck struct {
@@ -45,11 +45,13 @@ type stuck struct {
 	History uint64 `json:",omitempty"`
 	// Waits says that nothing is left to try but another replica, or a [Vouch].
 	Waits bool `json:",omitempty"`
-	// Unheard names the replicas that it knows of, and that have not said where they are.
+	// Elsewhere is the furthest snapshot that it knows of, if its store lacks that.
+	Elsewhere uint64 `json:",omitempty"`
+	// Unheard is [awaitedByAll]. A replica of 0.2.1 appends no correction unasked until it has heard those that are named here.
 	Unheard []string `json:",omitempty"`
-	// Store is the cursor of its store, once those include the replicas that the store names.
-	Store string `json:",omitempty"`
 }
+
+var awaitedByAll = []string{"(the operator)"}
 
 // saved says that a replica has written a confirmed snapshot, or is writing it.
 type saved struct {
@@ -70,7 +72,6 @@ type saved struct {
 	Listing   *listing  `json:",omitempty"`
 	Question  *question `json:",omitempty"`
 	Consent   *consent  `json:",omitempty"`
-	Left      string    `json:",omitempty"`
 	Halt      *halt     `json:",omitempty"`
 }
 
@@ -83,10 +84,6 @@ type announcement struct {
 func (r *Replica[R]) hearSaved(s saved) {
 	if r.vouches.hear(r.Position-1, s) == r.config.Name && r.heardLive() {
 		r.vouched.Store(true)
-	}
-	if s.Left != "" {
-		r.left[s.Left] = r.Position
-		delete(r.Peers, s.Left)
 	}
 	r.SnapshotSize = cmp.Or(max(s.Size, 0), r.SnapshotSize)
 	if s.Size > 0 && s.Position == r.turn.began {
@@ -110,7 +107,7 @@ const recoveryRounds = 10
 // help answers a stuck replica from beyond the gap. The lock is held for writing.
 func (r *Replica[R]) help(other stuck) {
 	own := r.ownReport()
-	r.tell(kindReport, stuck{report: own, Since: other.Since, Waits: other.Waits && !own.Outvoted && r.config.Snapshots != nil})
+	r.tell(kindReport, stuck{report: own, Since: other.Since, Waits: other.Waits && !own.Outvoted && r.config.Snapshots != nil, Unheard: awaitedByAll})
 	r.passOn(other, 0)
 	if r.config.Snapshots == nil {
 		return
@@ -152,21 +149,16 @@ type crossing[R any] struct {
 	parts  map[uint64]*part
 	others holders
 	older  olderReplicas
-	// cursors are the log's, and stores has those for whose store a replica has spoken. See flag.go.
-	cursors []string
-	stores  map[string]bool
-	// namesake is the incarnation that has last spoken under this replica's name, from further on.
-	namesake uint64
 	// written is the furthest snapshot that the log tells of. elsewhere is the furthest that is known, if it is beyond those in the store.
 	written, elsewhere uint64
-	// storeLacks says that the store lacks a snapshot that it was given, or any sign of use. Then its newest may be anywhere.
-	storeLacks bool
 	// quiet counts the rounds since there was last anything to wait for.
 	quiet    int
 	unusable uint64
 	// chosen says that an operator has vouched for the replica's state.
 	chosen       bool
 	heardVouches vouches
+	// asked is when the replica last logged that it waits for that.
+	asked time.Time
 	// promised is the furthest snapshot that was announced in this round.
 	promised uint64
 	// saving is the replica's position from when it begins a snapshot, unless that fails.
@@ -187,14 +179,14 @@ func (r *Replica[R]) crossGap() error {
 	}
 	c := &crossing[R]{
 		Replica: r, gap: span{r.Position, next}, ahead: r.newLookahead(), agrees: map[string]bool{}, others: holders{},
-		stores: map[string]bool{}, heardVouches: vouches{}, older: olderReplicas{}, parts: map[uint64]*part{},
+		heardVouches: vouches{}, older: olderReplicas{}, parts: map[uint64]*part{},
 	}
-	if err := c.callRoll(); err != nil {
+	if err := c.readToTail(); err != nil {
 		return unlessTrimmed(err)
 	}
 	defer func() { r.crossedAt = c.ahead.next }()
+	defer r.awaitsVouch.Store(false)
 	c.since = c.ahead.next
-	r.known.Store(false) // If it is stopped with lost commands, the operator must still say that they go.
 	r.config.Logger.Warn("the log has lost entries that this replica needs", "from", c.gap.From, "to", c.gap.To)
 
 	ctx, cancel := context.WithCancel(r.ctx)
@@ -218,8 +210,13 @@ func (r *Replica[R]) crossGap() error {
 			c.save(ctx, &writing)
 		}
 		due := err == nil && (c.quiet >= recoveryRounds || c.quiet > 0 && r.config.SingleReplica)
-		waits := due && c.mustWait()
-		err = cmp.Or(err, c.exchange(holding, waits, due && !waits))
+		waits := due && !c.chosen
+		r.awaitsVouch.Store(waits)
+		if due && c.chosen && len(c.older) == 0 && c.newestPromised(holding) <= c.lost[0].From {
+			err = c.giveUp()
+		} else {
+			err = cmp.Or(err, c.exchange(holding, waits))
+		}
 		c.quiet++
 		switch {
 		case errors.Is(err, client.ErrTrimmed), r.ctx.Err() != nil:
@@ -234,14 +231,8 @@ func (r *Replica[R]) crossGap() error {
 			c.quiet = 0
 			r.config.Logger.Info("waiting for a snapshot that holds lost entries; if replicas do not share a store, copy it here",
 				"snapshot", fmt.Sprintf(snapshotName, c.promised))
-		case waits && c.quiet%recoveryRounds == 1 && r.config.Snapshots == nil:
-			r.config.Logger.Error("a replica may hold lost entries, and this one has no store; keep them by starting another replica with a store, or give them up",
-				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "cursors_of_unheard", c.unanswered(),
-				"to_give_up", fmt.Sprintf("switchyard db vouch %s %s", r.config.Log.Name(), r.config.Name))
-		case waits && c.quiet%recoveryRounds == 1:
-			r.config.Logger.Error("a replica may hold lost entries that no other can confirm; start those that are unheard, or choose the one to go on from, usually the furthest",
-				"position", c.Position, "others", c.others.heard(), "unheard", c.others.unheard(), "cursors_of_unheard", c.unanswered(), "snapshot_elsewhere", c.elsewhere,
-				"to_choose_one", fmt.Sprintf("switchyard db vouch %s NAME", r.config.Log.Name()))
+		case waits && time.Since(c.asked) >= r.config.RecoveryDelay:
+			c.askOperator()
 		case due && len(c.older) > 0 && c.quiet%recoveryRounds == 1:
 			r.config.Logger.Error("a replica of an older release may judge the commands behind the lost entries again without asking you; upgrade or stop it, and the others go on",
 				"older", slices.Sorted(maps.Keys(c.older)))
@@ -306,9 +297,6 @@ func (c *crossing[R]) lookAtStore() (moved bool, err error) {
 		base = c.Position
 	}
 	if c.lost == nil || base != c.base {
-		if err := c.readRoll(); err != nil {
-			return false, err
-		}
 		fromBase := lookahead{next: base}
 		if err := fromBase.extend(c.ctx, c.config.Log, nil); err != nil {
 			return false, err
@@ -376,13 +364,35 @@ func (c *crossing[R]) confirmed() bool {
 	return c.chosen || c.Checks.dispute() == nil && tally.For > tally.Against && (tally.For > 1 || c.config.SingleReplica)
 }
 
-// mustWait reports whether a correction could take commands from this replica, another, or a snapshot. To give them
-// up would lose acknowledged commands, and to take one replica's word might give all a wrong state.
-// A replica with no store cannot save them, but can pass them on to one that is started with a store.
-func (c *crossing[R]) mustWait() bool {
-	i := slices.IndexFunc(c.lost, func(s span) bool { return !c.Plan.omits(s.To - 1) })
-	unsaved := i >= 0 && c.config.Snapshots == nil && c.Position > c.lost[i].From && !c.Checks.dispute().outvoted()
-	return !c.chosen && (c.holds() || unsaved || i >= 0 && (c.storeLacks || c.elsewhere > c.lost[i].From || c.others.anyBeyond(c.lost[i].From) || len(c.unanswered()) > 0))
+// askOperator logs what the replica waits for. One with no store cannot save lost commands, but can pass them on to one that has a store.
+func (c *crossing[R]) askOperator() {
+	c.asked = time.Now()
+	choice, advice := c.others.furthest(c.ownReport()), "start every replica that you can, and then choose the furthest"
+	if c.config.Snapshots == nil {
+		choice, advice = c.config.Name, "it has no store, so that gives up all lost commands; to keep those that a replica holds, first start one with a store"
+	} else if c.elsewhere > c.Position {
+		advice = fmt.Sprintf("its store lacks %s, so first mount or copy that, or start a replica that has it", fmt.Sprintf(snapshotName, c.elsewhere))
+	}
+	c.config.Logger.Error("the log has lost entries, so this replica answers nothing until you run 'switchyard db vouch'; "+advice,
+		"position", c.Position, "others", c.others, "command", fmt.Sprintf("switchyard db vouch %s %s", c.config.Log.Name(), choice))
+}
+
+// giveUp appends the correction, or as many as the gaps take. It stops if another's has come first.
+func (c *crossing[R]) giveUp() error {
+	for {
+		omit := slices.Concat(c.Plan, c.ahead.plan()).nextToOmit(c.lost)
+		if len(omit) == 0 {
+			return nil
+		}
+		entry := encodeMessage(kindCorrection, correction{Omit: omit, MadeAt: c.ahead.next, Dated: true, AsksFirst: true})
+		position, err := c.messages.Append(c.ctx, client.Batch{Entries: [][]byte{entry}})
+		if err == nil {
+			err = c.listen()
+		}
+		if err != nil || len(c.lost) <= maxOmit || !c.ahead.plan().has(correction{Position: position}) {
+			return err
+		}
+	}
 }
 
 // asks reports whether the replica wants the others' commands. One that has none to save gives a snapshot time to come first.
@@ -408,25 +418,34 @@ func (c *crossing[R]) save(ctx context.Context, writing *sync.WaitGroup) {
 	})
 }
 
+// newestPromised is the furthest snapshot that the replica has, or means to write. The others wait even while the store fails.
+func (c *crossing[R]) newestPromised(holding bool) uint64 {
+	if holding {
+		return c.Position
+	}
+	return max(c.base, c.saving.Load())
+}
+
 // exchange is one round trip through the log: the replica has its say, and hears the others.
-func (c *crossing[R]) exchange(holding, waits, decide bool) error {
-	own, newest := c.ownReport(), max(c.base, c.saving.Load())
-	if holding { // The others wait even while the store fails.
-		newest = c.Position
+func (c *crossing[R]) exchange(holding, waits bool) error {
+	own := c.ownReport()
+	word := stuck{
+		report: own, Since: c.since, Unusable: c.unusable, Asks: c.asks(), History: c.History,
+		Waits: waits && !own.Outvoted, Elsewhere: c.elsewhere, Unheard: awaitedByAll,
 	}
-	word := stuck{report: own, Since: c.since, Unusable: c.unusable, Asks: c.asks(), History: c.History, Waits: waits && !own.Outvoted, Unheard: c.others.unheard()}
-	if c.lost != nil && c.config.Snapshots != nil {
-		word.Store = c.config.Cursor
-	}
-	messages := [][]byte{encodeMessage(kindStuck, word), encodeMessage(kindSaved, saved{Position: newest})}
+	messages := [][]byte{encodeMessage(kindStuck, word), encodeMessage(kindSaved, saved{Position: c.newestPromised(holding)})}
 	if len(c.older) > 0 {
 		messages = append(messages, encodeMessage(kindSaved, holdBack))
-	} else if decide && newest <= c.lost[0].From {
-		messages = [][]byte{encodeMessage(kindCorrection, correction{Omit: c.Plan.nextToOmit(c.lost), MadeAt: c.ahead.next, Dated: true, AsksFirst: true})}
 	}
 	if _, err := c.messages.Append(c.ctx, client.Batch{Entries: messages}); err != nil {
 		return err
 	}
+	return c.listen()
+}
+
+// listen ends a round, by reading what has been said since the last.
+func (c *crossing[R]) listen() error {
+	own := c.ownReport()
 	c.promised = 0
 	c.older.endRound()
 	return c.ahead.extend(c.ctx, c.config.Log, func(position uint64, k kind, body []byte) {
@@ -442,7 +461,7 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 		case kindStuck, kindReport: // A report comes from beyond the gap.
 			other, ok := parseMessage[stuck](body)
 			if ok && k == kindStuck && other.Name == own.Name && other.Position > own.Position {
-				c.noteNamesake(other)
+				c.quiet = 0 // Two replicas have this name. A vouch for it is for the one that is further on.
 			}
 			if !ok || other.Name == own.Name {
 				return
@@ -454,7 +473,7 @@ func (c *crossing[R]) exchange(holding, waits, decide bool) error {
 				c.older.hear(other.report)
 			}
 			c.passOn(other, c.others.before(own))
-			c.note(k, other)
+			c.note(k, other.report)
 		}
 	})
 }

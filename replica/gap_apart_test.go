@@ -37,6 +37,7 @@ func TestReplicasThatStoppedAnEntryApartKeepWhatAllOfThemHold(t *testing.T) {
 	}
 	db.lose()
 
+	db.vouchOnceAlike(3)
 	members = db.restartTogether(names, disks)
 	require.GreaterOrEqual(t, members[0].count(), 102, "the commands that at least two replicas held")
 }
@@ -108,6 +109,7 @@ func stopApart(t *testing.T, furthest *tally) (first member) {
 	for i := range plugs {
 		plugs[i].setOut(false)
 	}
+	db.vouchOnceAlike(3)
 	db.awaitServing(members...)
 	return members[0]
 }
@@ -139,6 +141,7 @@ func TestAWrongReplicaThatStoppedFurthestAndRestartedDoesNotSpreadItsState(t *te
 		m.Close()
 	}
 	db.lose()
+	db.vouchOnceAlike(3)
 	require.Contains(t, []int{12, 13}, db.restartTogether(names, disks)[0].count(), "the commands that two replicas held, applied rightly")
 }
 
@@ -155,6 +158,7 @@ func TestCommandsLargerThanAMessageArePassedOn(t *testing.T) {
 		require.NoError(t, err)
 	}
 	db.lose()
+	db.vouchOnceAlike(2)
 	behind = db.startDisk("behind", d)
 	db.awaitServing(ahead)
 	db.requireAlike(4, behind, ahead)
@@ -211,6 +215,7 @@ func TestAReplicaThatComesAfterTheOthersHaveSavedTheirStatePassesOnItsCommands(t
 	defer first.Wait()
 	first.Go(func() { db.restartTogether(names, disks) })
 	db.await("two have saved their state", func() bool { return snapshots() > before })
+	db.vouchOnceAlike(3)
 	require.Equal(t, 13, db.startDisk("late", disks["late"]).count())
 }
 

@@ -92,6 +92,9 @@ func TestADamagedSnapshotBeyondAGapKeepsNoReplicaFromStarting(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, newest.Close())
 
+			if !test.othersRun {
+				db.vouchOnceAlike(1)
+			}
 			patient, cancel := context.WithTimeout(db.ctx, 10*db.config.RecoveryDelay)
 			defer cancel()
 			fresh, err := start(patient)

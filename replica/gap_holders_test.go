@@ -7,12 +7,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
+	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -21,9 +19,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 func newFragileWithStore(t *testing.T) *fragile {
@@ -48,10 +44,21 @@ func (db *database) startLater(name string, d *disk) func() member {
 // awaitWaiting follows the log until a replica, or any if the name is empty, says that it waits for the operator.
 func (db *fragile) awaitWaiting(name string) {
 	db.Helper()
+	db.awaitWaitingWith(fmt.Sprintf(`"Name":"%s`, name))
+}
+
+// awaitWaitingAt is awaitWaiting for a replica at a position.
+func (db *fragile) awaitWaitingAt(position uint64) {
+	db.Helper()
+	db.awaitWaitingWith(fmt.Sprintf(`"Position":%d,`, position))
+}
+
+func (db *fragile) awaitWaitingWith(field string) {
+	db.Helper()
 	for e, err := range db.config.Log.Read(db.ctx, client.From(db.tail()), client.Follow()) {
 		require.NoError(db, err)
 		require.False(db, bytes.HasPrefix(e.Data, []byte("\xffSR\x05")), "a replica has given commands up: %s", e.Data)
-		if bytes.Contains(e.Data, []byte(`"Waits":true`)) && bytes.Contains(e.Data, fmt.Appendf(nil, `"Name":"%s`, name)) {
+		if bytes.Contains(e.Data, []byte(`"Waits":true`)) && bytes.Contains(e.Data, []byte(field)) {
 			return
 		}
 	}
@@ -123,7 +130,7 @@ func TestALoneReplicaInsideAGapWaits(t *testing.T) {
 	t.Parallel()
 	for way, goOn := range map[string]func(*fragile){
 		"for the operator":    func(db *fragile) { db.vouchFor("lone") },
-		"for another replica": func(db *fragile) { db.start(new(tally)) },
+		"for another replica": func(db *fragile) { db.vouchOnceAlike(2); db.start(new(tally)) },
 	} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
@@ -167,6 +174,8 @@ func TestReplicasThatAgreeWaitForAFurtherOneHoweverLate(t *testing.T) {
 			third := db.startLater("late", disks["late"])
 			if tooFar {
 				db.vouchFor("late")
+			} else {
+				db.vouchOnceAlike(3)
 			}
 			db.requireAlike(count+1, first(), second(), third())
 		})
@@ -251,24 +260,11 @@ func TestReplicasThatWereTiedBeforeALossCanBeVouchedFor(t *testing.T) {
 
 func TestAReplicaThatStartsFromASnapshotInsideTheGapWaitsForThoseThatWroteIt(t *testing.T) {
 	t.Parallel()
-	startInsideTheGap(t, func(member) {})
-}
-
-func TestARehearsalThatSharesTheStoreHidesNoLiveReplica(t *testing.T) {
-	t.Parallel()
-	startInsideTheGap(t, func(a member) {
-		a.snapshot() // The enrolments go.
-		require.NoError(t, a.db.config.Snapshots.Put(a.db.ctx, "replicas", bytes.NewBufferString(`["a"]`)))
-	})
-}
-
-func startInsideTheGap(t *testing.T, afterSnapshot func(member)) {
 	db, d := newFragileWithStore(t), &disk{tally: new(tally)}
 	a, late := db.startAs("a", new(tally)), db.startDisk("late", d)
 	db.expose()
 	db.await("they know of each other", func() bool { a.add(1); return a.Supporters() == 2 })
 	a.snapshot()
-	afterSnapshot(a)
 	a.Close()
 	late.add(2)
 	count := late.count()
@@ -278,10 +274,11 @@ func startInsideTheGap(t *testing.T, afterSnapshot func(member)) {
 	first := db.startLater("a", &disk{tally: new(tally)})
 	db.awaitWaiting("a")
 	second := db.startLater("late", d)
+	db.vouchOnceAlike(2)
 	db.requireAlike(count, first(), second())
 }
 
-// The replicas have saved what the log has lost, and have stopped. They have no names, so nobody knows of them.
+// The replicas have saved what the log has lost, and have stopped.
 func TestAReplicaThatLacksTheOthersSnapshotsGivesNothingUp(t *testing.T) {
 	t.Parallel()
 	for name, store := range map[string]blob.Store{"it has no store": nil, "it has one of its own": blob.Directory(t.TempDir())} {
@@ -330,7 +327,7 @@ func TestAReplicaWhoseStoreIsNotMountedGivesNothingUp(t *testing.T) {
 	a.snapshot()
 	db.expose()
 	a.add(2)
-	a.snapshot()
+	newest := a.snapshot()
 	a.Close()
 	db.lose()
 	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
@@ -340,6 +337,8 @@ func TestAReplicaWhoseStoreIsNotMountedGivesNothingUp(t *testing.T) {
 	started := db.startLater("single", &disk{tally: new(tally)})
 	db.awaitWaiting("single")
 	require.NoError(t, syscall.Rename(dir+".away", dir)) // Unlike os.Rename, it replaces an empty directory.
+	db.awaitWaitingAt(newest)
+	db.vouchFor("single")
 	require.Equal(t, 5, started().count())
 }
 
@@ -357,13 +356,7 @@ func TestAReplicaGivesUpNothingThatAnotherOfItsNameHolds(t *testing.T) {
 	db.startLater("twin", holder)
 	db.awaitWaiting("twin")
 	db.startLater("twin", &disk{tally: new(tally)})
-	for e, err := range db.config.Log.Read(db.ctx, client.From(db.tail()), client.Follow()) {
-		require.NoError(t, err)
-		require.False(t, bytes.HasPrefix(e.Data, []byte("\xffSR\x05")), "it has given commands up: %s", e.Data)
-		if bytes.Contains(e.Data, []byte(`"Waits":true`)) && bytes.Contains(e.Data, []byte(`"Unheard":["twin`)) {
-			break
-		}
-	}
+	db.awaitWaiting("twin")
 	other := db.startLater("other", &disk{tally: new(tally)})
 	// It is given the lost commands, comes to the gap again, and waits like the others.
 	db.await("a snapshot holds them", func() bool {
@@ -375,7 +368,7 @@ func TestAReplicaGivesUpNothingThatAnotherOfItsNameHolds(t *testing.T) {
 }
 
 // The holder was away when the snapshot was taken, and all that it has said since is lost.
-func TestAReplicaThatHasSeenACheckSinceItsSnapshotStillWaitsForThoseThatTheStoreNames(t *testing.T) {
+func TestAReplicaThatHasSeenACheckSinceItsSnapshotStillWaits(t *testing.T) {
 	t.Parallel()
 	db, d := newFragileWithStore(t), &disk{tally: new(tally)}
 	a, unnamed, late := db.startAs("a", new(tally)), db.start(new(tally)), db.startDisk("late", d)
@@ -398,6 +391,7 @@ func TestAReplicaThatHasSeenACheckSinceItsSnapshotStillWaitsForThoseThatTheStore
 	first := db.startLater("a", &disk{tally: new(tally)})
 	db.awaitWaiting("a")
 	second := db.startLater("late", d)
+	db.vouchOnceAlike(2)
 	db.requireAlike(count, first(), second())
 }
 
@@ -431,7 +425,7 @@ func TestAReplicaWithNeitherItsStoreNorItsCursorGivesNothingUp(t *testing.T) {
 	a.snapshot() // Its claim follows the word that the first is written.
 	db.expose()
 	a.add(2)
-	a.snapshot()
+	newest := a.snapshot()
 	a.Close()
 	db.lose()
 	db.nodes.Restart("n1", "n2", "n3")
@@ -441,6 +435,8 @@ func TestAReplicaWithNeitherItsStoreNorItsCursorGivesNothingUp(t *testing.T) {
 	started := db.startLater("single", &disk{tally: new(tally)})
 	db.awaitWaiting("single")
 	require.NoError(t, os.Rename(dir+".away", dir))
+	db.awaitWaitingAt(newest)
+	db.vouchFor("single")
 	require.Equal(t, 5, started().count())
 }
 
@@ -455,12 +451,6 @@ func TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore(t *testing.T) 
 			other.Close()
 			db.expose()
 			holder.add(2)
-			// To the other, this is like a pause: the word that the holder has left misses the store, and is lost from the log.
-			if dir, ok := store.(blob.Directory); ok {
-				require.NoError(t, os.Rename(string(dir), string(dir)+".away"))
-				holder.Close()
-				require.NoError(t, os.Rename(string(dir)+".away", string(dir)))
-			}
 			holder.Close()
 			db.lose()
 			db.nodes.Restart("n1", "n2", "n3")
@@ -475,15 +465,10 @@ func TestALossTakesNothingUnaskedFromAReplicaWithoutANameOrAStore(t *testing.T) 
 
 func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 	t.Parallel()
-	const cursorsLost, mistaken, copied = "it has no store, and a restore has lost its cursor", "it takes another store for theirs", "it has a copy of the store"
-	for _, name := range []string{"it shares the store", "it has no store", "it has a store of its own", "it cannot write to the store", mistaken, cursorsLost, copied} {
+	const mistaken, copied = "it takes another store for theirs", "it has a copy of the store"
+	for _, name := range []string{"it shares the store", "it has no store", "it has a store of its own", "it cannot write to the store", mistaken, copied} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == cursorsLost || name == copied {
-				if knownbug.Open(t, "lone-holder-taken-back") {
-					return
-				}
-			}
 			db, d := newFragileWithStore(t), &disk{tally: new(tally)}
 			old, store := db.startAs("old", new(tally)), db.config.Snapshots
 			old.add(1)
@@ -493,7 +478,7 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 			old.Close()
 			db.expose()
 			switch name {
-			case "it has no store", cursorsLost:
+			case "it has no store":
 				db.config.Snapshots = nil
 			case "it has a store of its own":
 				db.config.Snapshots, db.config.Cursor = blob.Directory(t.TempDir()), "snapshots.new"
@@ -504,16 +489,17 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 			case mistaken:
 				db.config.Snapshots = blob.Directory(t.TempDir())
 			case "it cannot write to the store":
-				db.config.Snapshots = &mended{Store: store}
+				db.config.Snapshots = unwritableStore{store}
 			}
 			newcomer := db.startDisk("new", d)
 			newcomer.add(2)
 			newcomer.Close()
 			db.lose()
 			db.nodes.Restart("n1", "n2", "n3")
-
-			if name == cursorsLost {
-				require.NoError(t, db.config.Log.DeleteCursor(db.ctx, db.flags()[0]))
+			cursors, err := db.config.Log.Cursors(db.ctx, "")
+			require.NoError(t, err)
+			for cursor := range cursors { // A restore can lose them.
+				require.NoError(t, db.config.Log.DeleteCursor(db.ctx, cursor))
 			}
 
 			own := *db.database
@@ -524,57 +510,15 @@ func TestAReplicaWaitsForANewOneWhoseEveryWordIsLost(t *testing.T) {
 			first := db.startLater("old", &disk{tally: new(tally)})
 			db.awaitWaiting("old")
 			second := own.startLater("new", d)
+			db.vouchOnceAlike(2)
 			db.requireAlike(3, first(), second())
 		})
 	}
 }
 
-// A mended store is read-only at first.
-type mended struct {
-	blob.Store
-	writable atomic.Bool
-}
+type unwritableStore struct{ blob.Store }
 
-func (m *mended) Put(ctx context.Context, name string, body io.Reader) error {
-	if !m.writable.Load() {
-		return syscall.EROFS
-	}
-	return m.Store.Put(ctx, name, body)
-}
-
-func (db *database) flags() []string {
-	cursors, err := db.config.Log.Cursors(db.ctx, "replica-")
-	require.NoError(db, err)
-	return slices.Collect(maps.Keys(cursors))
-}
-
-func TestAReplicaDeletesItsCursorOnceItHasEnrolled(t *testing.T) {
-	t.Parallel()
-	store := &mended{Store: blob.Directory(t.TempDir())}
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store})
-	db.startAs("a", new(tally)).add(1)
-	require.Len(t, db.flags(), 1)
-	store.writable.Store(true)
-	db.await("the cursor has gone", func() bool { return len(db.flags()) == 0 })
-}
-
-func TestTheCursorsOfReplicasWithoutAStoreStayFewAndHoldNoTrim(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	run := func(name string) {
-		m := db.startAs(name, new(tally))
-		m.add(1)
-		m.Close()
-	}
-	for i := range 20 {
-		run(fmt.Sprint("replica ", i))
-	}
-	require.Len(t, db.flags(), 17)
-	tail := db.tail()
-	_, err := db.config.Log.Trim(db.ctx, tail)
-	require.NoError(t, err)
-	db.awaitTrim(tail)
-}
+func (unwritableStore) Put(context.Context, string, io.Reader) error { return syscall.EROFS }
 
 func TestAReplicaWithAStoreKeepsWhatOneWithoutHolds(t *testing.T) {
 	t.Parallel()
@@ -587,10 +531,13 @@ func TestAReplicaWithAStoreKeepsWhatOneWithoutHolds(t *testing.T) {
 	db.awaitWaiting("holder")
 
 	db.config.Snapshots = blob.Directory(t.TempDir())
-	require.Equal(t, 3, db.start(new(tally)).count())
+	started := db.startLater("keeper", &disk{tally: new(tally)})
+	db.await("a snapshot holds the commands", func() bool { return db.snapshotCount() > 0 })
+	db.vouchFor("keeper")
+	require.Equal(t, 3, started().count())
 }
 
-func TestNobodyWaitsForAReplicaWithoutANameThatHasLeft(t *testing.T) {
+func TestAReplicaWaitsThoughAllOthersHaveLeftForGood(t *testing.T) {
 	t.Parallel()
 	db := newFragileWithStore(t)
 	before, inside := db.start(new(tally)), db.start(new(tally))
@@ -602,6 +549,7 @@ func TestNobodyWaitsForAReplicaWithoutANameThatHasLeft(t *testing.T) {
 	inside.Close()
 	db.lose()
 	db.nodes.Restart("n1", "n2", "n3")
+	db.vouchOnceAlike(1)
 	require.Equal(t, 1, db.startLater("next", &disk{tally: new(tally)})().count())
 }
 
@@ -614,7 +562,7 @@ func TestAReplicaOnABareMountPointGivesUpNothingOfAFirstSnapshot(t *testing.T) {
 	a.add(3)
 	db.expose()
 	a.add(2)
-	a.snapshot()
+	newest := a.snapshot()
 	a.Close()
 	db.lose()
 	db.nodes.Restart("n1", "n2", "n3")
@@ -624,25 +572,40 @@ func TestAReplicaOnABareMountPointGivesUpNothingOfAFirstSnapshot(t *testing.T) {
 	started := db.startLater("single", &disk{tally: new(tally)})
 	db.awaitWaiting("single")
 	require.NoError(t, os.Rename(dir+".away", dir))
+	db.awaitWaitingAt(newest)
+	db.vouchFor("single")
 	require.Equal(t, 5, started().count())
 }
 
-func TestARehearsalHidesNoLiveReplicaFromTheStoresList(t *testing.T) {
+// The log has a cursor, and the store has objects, by which release 0.2.1 found its replicas.
+func TestWhatAnEarlierReleaseLeftOfItsReplicasHindersNothing(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"", "rehearser"} {
-		t.Run("named "+name, func(t *testing.T) {
-			db := newFragileWithStore(t)
-			holder, other := db.startAs("holder", new(tally)), db.startAs("other", new(tally))
-			for range 2 { // Only the list then tells of the holder.
-				other.add(1)
-				other.snapshot()
-			}
-			other.Close()
-			holder.Close()
-			require.NoError(t, replica.WriteRehearsalsRoll(db.ctx, db.config.Snapshots, name))
-			names, err := other.ExpectedByRoll(db.ctx)
-			require.NoError(t, err)
-			require.Contains(t, names, "holder")
-		})
+	db := newFragileWithStore(t)
+	for _, object := range []string{"replicas", "replicas-0000000000000001", "started-0000000000000001-0000000000000002"} {
+		require.NoError(t, db.config.Snapshots.Put(db.ctx, object, bytes.NewBufferString(`["gone"]`)))
 	}
+	require.NoError(t, db.config.Log.SetCursor(db.ctx, "replica-0000000000000000", math.MaxInt64))
+	db.append([]byte("\xffSR\x03"+`{"Name":"gone","Named":true,"AsksFirst":true}`), []byte("\xffSR\x07"+`{"Position":0,"Left":"gone"}`))
+	a, b := db.startAs("a", new(tally)), db.startAs("b", new(tally))
+	db.expose()
+	a.add(2)
+	require.Equal(t, 2, b.count())
+	db.lose()
+	db.vouchOnceAlike(2)
+	db.awaitServing(a, b)
+	db.requireAlike(2, a, b, db.start(new(tally)))
+}
+
+func TestASurveyTellsWhichReplicasWaitAndWhichIsFurthest(t *testing.T) {
+	t.Parallel()
+	db, first, second := waitApart(t, time.Second)
+	members, err := replica.Survey(db.ctx, db.config.Log)
+	require.NoError(t, err)
+	require.Len(t, members, 2)
+	for i, name := range []string{"far", "near"} {
+		require.Equal(t, replica.Member{Name: name, Position: members[i].Position, AtGap: true, Eligible: true}, members[i])
+	}
+	db.vouchFor("far")
+	db.requireAlike(2, first(), second())
+	require.False(t, second().Status().AwaitsVouch)
 }

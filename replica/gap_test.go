@@ -126,7 +126,7 @@ func TestWithNoSnapshotsReplicasGoOnFromWhatTheLogStillHas(t *testing.T) {
 func TestReplicasApplyWhatIsLeftBetweenTheHolesOfASegment(t *testing.T) {
 	t.Parallel()
 	db := newFragile(t, replica.Config{})
-	first := db.startAs("first", new(tally)) // With no name, whether it is waited for would depend on the stripe of its last word.
+	first := db.startAs("first", new(tally))
 	both := []string{"n1", "n4"}
 	db.swap(&api.Layout{Protocol: "striped", Stripes: 2, Nodes: both, Pin: new(true)})
 	first.add(40)
@@ -165,6 +165,7 @@ func TestReplicasSaveWhatTheLogHasLost(t *testing.T) {
 	db.lose()
 	db.await("both have come to the gap", func() bool { return a.Trust().Err() != nil && b.Trust().Err() != nil })
 
+	db.vouchOnceAlike(4)
 	restarted, fresh := db.startLater("d", d), db.start(new(tally))
 	db.awaitServing(a, b)
 	db.requireAlike(7, a, b, fresh, restarted())
@@ -216,6 +217,7 @@ func TestASingleReplicaKeepsWhatTheLogHasLost(t *testing.T) {
 	m.add(3)
 	m.Close()
 	db.lose()
+	db.vouchOnceAlike(1)
 	m = db.startDisk("d", d)
 	m.add(1)
 	m.Close()
@@ -252,6 +254,7 @@ func TestWhatFollowsALossIsKept(t *testing.T) {
 	m.Close()
 	require.NotEmpty(t, db.lose())
 	db.nodes.Restart("n1", "n2", "n3")
+	db.vouchOnceAlike(1)
 	db.requireAlike(7, db.start(new(tally)), db.start(new(tally)))
 }
 
@@ -267,6 +270,7 @@ func TestALogThatIsTrimmedIntoItsLostEndGoesOn(t *testing.T) {
 	db.awaitTrim(trimPoint)
 	m.Close()
 	db.lose()
+	db.vouchOnceAlike(1)
 	m = db.start(new(tally))
 	m.add(1)
 	require.Equal(t, 7, m.count())

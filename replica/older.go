@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/client"
@@ -18,12 +19,12 @@ import (
 // Older names the running replicas that may obey a [Skip] without a [Question]. It hears them as [Running] does.
 func Older(ctx context.Context, log *client.Log) ([]string, error) {
 	reports, err := callCheck(ctx, log)
-	maps.DeleteFunc(reports, func(_ string, r report) bool { return r.AsksFirst })
+	maps.DeleteFunc(reports, func(_ string, w word) bool { return w.AsksFirst })
 	return slices.Sorted(maps.Keys(reports)), err
 }
 
 // holdBack is that promise.
-var holdBack = saved{Position: anywhere, Intended: true}
+var holdBack = saved{Position: math.MaxUint64, Intended: true}
 
 // olderReplicas has, by name, how many more rounds an older replica at a gap counts as running.
 type olderReplicas map[string]int

@@ -38,7 +38,7 @@ func TestNobodyCrossesAGapWhileAnOlderReplicaIsThere(t *testing.T) {
 	db.lose()
 	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
 
-	from, promises := db.tail(), 0
+	from, promises, vouched := db.tail(), 0, false
 	started := db.startLater("new", &disk{tally: new(tally)})
 	for e, err := range db.config.Log.Read(db.ctx, client.From(from), client.Follow()) {
 		require.NoError(t, err)
@@ -46,7 +46,11 @@ func TestNobodyCrossesAGapWhileAnOlderReplicaIsThere(t *testing.T) {
 		if bytes.HasPrefix(e.Data, []byte("\xffSR\x06")) && bytes.Contains(e.Data, []byte(`"Name":"new"`)) {
 			db.append([]byte("\xffSR\x06" + `{"Name":"old"}`))
 		}
-		if promises += bytes.Count(e.Data, []byte(`"Intended":true`)); promises > 12 {
+		if !vouched && bytes.Contains(e.Data, []byte(`"Waits":true`)) {
+			db.vouchFor("new")
+			vouched, promises = true, 0
+		}
+		if promises += bytes.Count(e.Data, []byte(`"Intended":true`)); vouched && promises > 12 {
 			break
 		}
 	}

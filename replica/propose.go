@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,9 +30,6 @@ var scratch = sync.Pool{New: func() any { return new([]byte) }}
 func (r *Replica[R]) Propose(ctx context.Context, command []byte) (result R, err error) {
 	if err := r.Err(); err != nil {
 		return result, err
-	}
-	if err := r.beFindable(ctx); err != nil {
-		return result, cmp.Or(r.Err(), fmt.Errorf("%w: cannot set the cursor by which the others would find this replica after a loss: %w", client.ErrRefused, cmp.Or(ctx.Err(), err)))
 	}
 	if err := r.outlastTie(ctx); err != nil {
 		return result, fmt.Errorf("%w: %w", client.ErrRefused, err)

@@ -140,13 +140,14 @@ func TestCommandsBehindALossAreListed(t *testing.T) {
 	require.NotEmpty(t, db.lose())
 	db.nodes.Restart("n1", "n2", "n3") // No node has the lost entries in memory any longer.
 
+	db.vouchOnceAlike(1)
 	started := db.startLater("d", &disk{tally: new(tally)})
 	require.NoError(t, db.awaitQuestion("if behind").Accept(db.ctx))
 	db.requireAlike(3, started(), db.start(new(tally)))
 }
 
 // No replica can have applied such a command, since the gap was there before it.
-func TestACommandThatLandsBehindALostEndNeedsNoOperator(t *testing.T) {
+func TestACommandThatLandsBehindALostEndIsNotListed(t *testing.T) {
 	t.Parallel()
 	db := newFragile(t, replica.Config{})
 	db.append(command("add"))
@@ -155,6 +156,7 @@ func TestACommandThatLandsBehindALostEndNeedsNoOperator(t *testing.T) {
 	require.NotEmpty(t, db.lose())
 	db.config.Log = db.nodes.Client().Log(db.config.Log.Name()) // The log has forgotten its writers.
 	db.append(command("if late"))
+	db.vouchOnceAlike(1)
 	require.Equal(t, 2, db.start(new(tally)).count())
 }
 
@@ -195,6 +197,7 @@ func TestACommandBehindALostEndIsListedForALaterCorrection(t *testing.T) {
 	require.NotEmpty(t, db.lose())
 	db.config.Log = db.nodes.Client().Log(db.config.Log.Name()) // The log has forgotten its writers.
 	db.append(command("if late"))
+	db.vouchOnceAlike(1)
 	m := db.start(new(tally))
 	db.append(command("if later"))
 	require.Equal(t, 3, m.count())
@@ -220,6 +223,7 @@ func TestAQuestionEndsIfTheLogLosesItsCorrection(t *testing.T) {
 	})
 
 	require.NotEmpty(t, db.lose())
+	db.vouchOnceAlike(2)
 	db.awaitServing(a, b)
 	db.requireAlike(2, a, b, db.start(new(tally)))
 }

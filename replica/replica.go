@@ -35,7 +35,7 @@ type Config struct {
 	Log *client.Log
 	// Name is what other replicas call this one. It should differ from theirs, and
 	// stay the same across restarts. The default is random, which will not do for a
-	// [Durable] machine. After a loss, the others wait until they hear that name again: see [Vouch].
+	// [Durable] machine.
 	Name string
 	// SingleReplica says that the database has no other replica, so that this one
 	// writes snapshots and trims with nobody to confirm its state.
@@ -70,7 +70,7 @@ type Config struct {
 	// commands come. The default is five seconds.
 	ReportInterval time.Duration
 	// RecoveryDelay is how long a replica that comes to lost entries listens for
-	// others that still hold them. The default is ten seconds.
+	// others that still hold them, before it asks for a [Vouch]. The default is ten seconds.
 	RecoveryDelay time.Duration
 	// Logger is by default [slog.Default].
 	Logger *slog.Logger
@@ -101,7 +101,6 @@ type Replica[R any] struct {
 	// startTail is the log's tail when the replica started.
 	startTail   uint64
 	forkedAt    *uint64 // See [ForkDoubter].
-	named       bool    // See [report].
 	machineType string  // See [report].
 	logID       uint64
 	lineage     atomic.Pointer[lineage]
@@ -110,15 +109,8 @@ type Replica[R any] struct {
 	// have, or that it is writing.
 	saved  atomic.Uint64
 	volume volume
-	// enrolled says that the store has the replica's [enrolment].
-	enrolled atomic.Bool
-	// apart says that it has no sign of the other replicas, though they may take it for theirs.
-	apart atomic.Bool
-	// flag is the cursor that stands in for the store, and flagging holds a value while it is being set. See flag.go.
-	flag     atomic.Pointer[string]
-	flagging chan struct{}
-	// known says that others may expect the replica, and that it has not told them at a gap where it is.
-	known atomic.Bool
+	// awaitsVouch is [Status.AwaitsVouch].
+	awaitsVouch atomic.Bool
 	// snapshotting holds a value while the replica tries to take a snapshot.
 	snapshotting chan struct{}
 	// attempt is set while the replica waits to come to its own claim. Whoever takes it out decides its fate.
@@ -155,10 +147,8 @@ type Replica[R any] struct {
 	checked   time.Time
 	diverged  map[string]uint64
 	turn      turn
-	// left has the position at which each replica without a name has said that it stops.
-	left    map[string]uint64
-	vouches vouches
-	askers  askers
+	vouches   vouches
+	askers    askers
 	// behind has when each replica that is catching up last said so.
 	behind   map[string]time.Time
 	restores int
@@ -191,7 +181,6 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	if _, durable := machine.(Durable); durable && config.Name == "" {
 		return nil, errors.New("a durable replica needs a name, or it would take its own earlier reports for another's")
 	}
-	named := config.Name != ""
 	config.Name = cmp.Or(config.Name, rand.Text()[:8])
 	config.Cursor = cmp.Or(config.Cursor, api.SnapshotsCursor)
 	config.SnapshotInterval = cmp.Or(config.SnapshotInterval, 5*time.Minute)
@@ -209,11 +198,10 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 	}
 	r := &Replica[R]{
 		config: config, machine: machine, writer: config.Log.NewWriter(client.Independent()), messages: config.Log.NewWriter(client.Independent()),
-		snapshotting: make(chan struct{}, 1), flagging: make(chan struct{}, 1),
-		digest: machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
-		behind: map[string]time.Time{}, damaged: map[string]bool{}, named: named, vouches: vouches{}, askers: askers{}, machineType: typeOf(machine),
+		snapshotting: make(chan struct{}, 1),
+		digest:       machine.Digest(), unchecked: true, diverged: map[string]uint64{}, misfits: map[string]bool{},
+		behind: map[string]time.Time{}, damaged: map[string]bool{}, vouches: vouches{}, askers: askers{}, machineType: typeOf(machine),
 	}
-	r.Peers, r.left = map[string]uint64{}, map[string]uint64{}
 	r.volume.newest.Store(new(storedSnapshot))
 	r.resetVersions(versions{})
 	r.proposals.init()
@@ -224,12 +212,12 @@ func Start[R any](ctx context.Context, machine StateMachine[R], config Config) (
 		r.Close()
 		return nil, err
 	}
-	r.known.Store(true)
 	r.running.Go(r.callChecks)
 	if config.Snapshots != nil {
-		r.enrol(ctx)
-		shared := r.lookForPeers(ctx, true)
-		r.running.Go(func() { r.stayEnrolled(shared) })
+		// This must wait until the replica has caught up, and so knows whether its store has had snapshots.
+		if err := r.markStore(blob.WithPatience(ctx, restartPatience), 0); err != nil {
+			r.config.Logger.Warn("cannot write to the store of snapshots", "error", err)
+		}
 		r.running.Go(r.takeTurns)
 		r.running.Go(r.watchSnapshots)
 	}
@@ -265,9 +253,6 @@ func (r *Replica[R]) catchUp(ctx context.Context, bounds *api.TailResponse) erro
 func (r *Replica[R]) Close() error {
 	r.stop(ErrStopped)
 	r.running.Wait()
-	if r.known.Swap(false) && !r.named {
-		r.leave()
-	}
 	return errors.Join(r.writer.Close(), r.messages.Close())
 }
 
@@ -292,6 +277,8 @@ type Status struct {
 	Disputed bool
 	// Restores counts the snapshots that the replica has restored.
 	Restores int
+	// AwaitsVouch says that the replica has come to lost entries, and answers nothing until an operator calls [Vouch].
+	AwaitsVouch bool
 }
 
 // Status describes the replica.
@@ -301,7 +288,7 @@ func (r *Replica[R]) Status() Status {
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	status := Status{Position: r.Position, Checksum: r.checksum(), Disputed: r.Checks.dispute() != nil, Restores: r.restores}
+	status := Status{Position: r.Position, Checksum: r.checksum(), Disputed: r.Checks.dispute() != nil, Restores: r.restores, AwaitsVouch: r.awaitsVouch.Load()}
 	if len(r.diverged) > 0 {
 		status.Diverged = maps.Clone(r.diverged)
 	}

@@ -234,7 +234,7 @@ func (r *Replica[R]) restoreFrom(ctx context.Context, name string) error {
 
 // startFrom notes that the machine's state has been replaced. The lock is held for writing.
 func (r *Replica[R]) startFrom(p point) {
-	r.appliedPosition = appliedPosition{point: p, Plan: r.Plan.from(p.Position), SnapshotSize: r.SnapshotSize, Peers: r.Peers, Stored: r.Stored}
+	r.appliedPosition = appliedPosition{point: p, Plan: r.Plan.from(p.Position), SnapshotSize: r.SnapshotSize, Stored: r.Stored}
 	r.resetVersions(versions{}) // A snapshot's writer tells them in the log, once it is written.
 	r.digest, r.corrupt, r.unchecked = r.machine.Digest(), nil, true
 	r.turn = turn{since: time.Now()}

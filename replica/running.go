@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/client"
@@ -22,8 +23,44 @@ func Running(ctx context.Context, log *client.Log) (map[string]uint64, error) {
 	return versions, err
 }
 
+// A Member is what a running replica has last said of itself.
+type Member struct {
+	Name string `json:"name"`
+	// Position is the first that it has not applied.
+	Position uint64 `json:"position"`
+	// Outvoted says that most replicas contradict its state.
+	Outvoted bool `json:"outvoted"`
+	// AtGap says that it has come to lost entries.
+	AtGap bool `json:"at_gap"`
+	// Eligible says that the replicas wait for a [Vouch], and that this one can be chosen.
+	Eligible bool `json:"eligible"`
+	// LacksSnapshot, if not zero, is the position of a snapshot that the log tells of, and that its store lacks.
+	LacksSnapshot uint64 `json:"lacks_snapshot"`
+	// Asks says that it waits on a [Question].
+	Asks bool `json:"asks"`
+}
+
+// Survey describes the replicas that [Running] hears, the furthest first.
+func Survey(ctx context.Context, log *client.Log) ([]Member, error) {
+	words, err := callCheck(ctx, log)
+	var members []Member
+	for name, w := range words {
+		members = append(members, Member{name, w.Position, w.Outvoted, w.kind == kindStuck, w.Waits, w.Elsewhere, w.kind == kindSaved})
+	}
+	slices.SortFunc(members, func(a, b Member) int {
+		return cmp.Or(cmp.Compare(b.Position, a.Position), cmp.Compare(a.Name, b.Name))
+	})
+	return members, err
+}
+
+// A word is a replica's message, with the kind of entry that it came in.
+type word struct {
+	stuck
+	kind kind
+}
+
 // callCheck returns the last word of each replica that [Running] hears.
-func callCheck(ctx context.Context, log *client.Log) (map[string]report, error) {
+func callCheck(ctx context.Context, log *client.Log) (map[string]word, error) {
 	bounds, err := log.Bounds(ctx)
 	if err != nil {
 		return nil, err
@@ -38,16 +75,18 @@ func callCheck(ctx context.Context, log *client.Log) (map[string]report, error) 
 	if err != nil {
 		return nil, err
 	}
-	reports, s := map[string]report{}, lookahead{next: position}
+	reports, s := map[string]word{}, lookahead{next: position}
 	hear := func(_ uint64, k kind, body []byte) {
 		switch k {
 		case kindReport, kindStuck:
-			if other, ok := parseMessage[report](body); ok {
-				reports[other.Name] = other
+			if other, ok := parseMessage[stuck](body); ok {
+				// A replica beyond a gap says that it can be chosen only in its answers to those at the gap.
+				other.Waits = other.Waits || other.Since == 0 && k == kindReport && reports[other.Name].kind == kindReport && reports[other.Name].Waits
+				reports[other.Name] = word{other, k}
 			}
 		case kindSaved:
 			if other, _ := parseMessage[saved](body); other.Question != nil {
-				reports[other.Question.Asker.Name] = other.Question.Asker
+				reports[other.Question.Asker.Name] = word{stuck{report: other.Question.Asker}, k}
 			}
 		}
 	}

@@ -35,7 +35,6 @@ type header struct {
 type capture struct {
 	header
 	image    Image
-	roll     []string
 	versions versions
 	err      error
 }
@@ -52,7 +51,7 @@ func (r *Replica[R]) capture() capture {
 		release = sync.OnceFunc(image.Release)
 	}
 	image.Release = release
-	return capture{header{Format: snapshotFormat, Cluster: r.lineage.Load().own, Point: r.point, Digest: r.digest}, image, r.roll(), r.versions.clone(), err}
+	return capture{header{Format: snapshotFormat, Cluster: r.lineage.Load().own, Point: r.point, Digest: r.digest}, image, r.versions.clone(), err}
 }
 
 // An attempt is filled in when the replica comes to its own claim, and that has won.
@@ -175,9 +174,6 @@ func (r *Replica[R]) write(ctx context.Context, c capture, veto func() error) er
 	r.expectObjects()
 	began := time.Now()
 	r.sweep(ctx)
-	if err := r.writeRoll(ctx, c.roll); err != nil {
-		return fmt.Errorf("write the replicas' names: %w", err)
-	}
 	u, err := r.upload(ctx, c.image.Dir, c.Point.Position)
 	if err != nil {
 		return fmt.Errorf("write a snapshot's files: %w", err)

@@ -83,7 +83,6 @@ func (r *Replica[R]) release(ctx context.Context, justRead uint64) error {
 			return err
 		})
 	}
-	r.dropEnrolments(ctx, oldest)
 	staying := slices.Index(held.own, oldest) + 1
 	for _, position := range held.own[staying:] {
 		if len(held.foreign) == 0 || !slices.Contains(held.headless, position) { // A headless one may be the other cluster's.
@@ -193,6 +192,7 @@ func (h holdings) oldestKept(positions []uint64) uint64 {
 func (r *Replica[R]) watchSnapshots() {
 	var newest uint64
 	for cluster := r.lineage.Load().id; sleep.For(r.ctx, max(r.config.RecoveryDelay/recoveryRounds, time.Second)); {
+		_ = r.followMount(r.ctx) // A write to the store tries again, and reports the failure.
 		bounds, err := r.bounds(r.ctx)
 		if err != nil {
 			continue

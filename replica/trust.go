@@ -18,7 +18,7 @@ var (
 	// It serves again once another replica has sided with it. The error matches [ErrUnconfirmed] too.
 	ErrTied = fmt.Errorf("%w: as many replicas contradict it as agree; start another replica to break the tie", ErrUnconfirmed)
 	// ErrRecovering means that the replica is restoring a snapshot, or is finding its
-	// way past lost or skipped entries. It serves again by itself.
+	// way past lost or skipped entries. It serves again by itself, unless it needs a [Vouch] or has a [Question].
 	ErrRecovering = errors.New("the replica is recovering")
 )
 

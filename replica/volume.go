@@ -72,7 +72,6 @@ func (r *Replica[R]) followMount(ctx context.Context) error {
 	mounts, err := dir.Mounts(ctx)
 	if err == nil && v.counted && mounts > v.mounts {
 		err = dir.Begin(ctx)
-		r.enrolled.Store(false)
 	}
 	if err == nil {
 		v.mounts, v.counted = max(v.mounts, mounts), true
@@ -127,15 +126,4 @@ func (r *Replica[R]) markStore(ctx context.Context, position uint64) error {
 		_ = dir.Delete(ctx, fmt.Sprint(markPrefix, old)) // Only the furthest counts.
 	}
 	return nil
-}
-
-// storeIsUntouched reports whether the store is a directory to which no replica has ever written. Each does as it
-// starts, so this is likely a bare mount point, even if neither the log nor a cursor is left to tell of a snapshot.
-func (r *Replica[R]) storeIsUntouched(ctx context.Context, held holdings) (bool, error) {
-	dir, ok := r.config.Snapshots.(blob.Directory)
-	if !ok || held.newest() > 0 {
-		return false, nil
-	}
-	marked, err := marks(ctx, dir)
-	return len(marked) == 0, err
 }

@@ -36,10 +36,10 @@ func (v vouches) rival(name string, from uint64) string {
 	return ""
 }
 
-// Vouch lets a database go on from the state of one replica. After an accepted loss, replicas wait for it if one holds
-// lost commands that no other can confirm, or if one that may hold some is not heard. Commands that only replicas
-// further on hold are given up. It fails unless that replica waits at the gap, or is beyond it while another waits,
-// and if another replica is chosen first.
+// Vouch lets a database go on from the state of one replica. After an accepted loss the replicas wait for it, unless a
+// snapshot or two replicas are beyond the gap. Lost commands that the chosen replica lacks are given up, so first start
+// every replica that may hold some, and see [Survey]. It fails unless that replica waits at the gap, or is beyond it
+// while another waits, and if another replica is chosen first.
 func Vouch(ctx context.Context, log *client.Log, name string) error {
 	bounds, err := log.Bounds(ctx)
 	if err != nil {
@@ -80,7 +80,7 @@ func Vouch(ctx context.Context, log *client.Log, name string) error {
 		case (last.Waits || heldBack && waiter.Waits && waiter.Since >= end.afterCorrection) && last.Since >= end.afterCorrection:
 			return appendVouch(ctx, log, name, end)
 		case time.Since(began) >= vouchPatience || !sleep.For(ctx, pollInterval):
-			return fmt.Errorf("no replica named %q is waiting at lost entries, or is waited for; those that wait log the names", name)
+			return fmt.Errorf("no replica named %q is waiting at lost entries, or is waited for; 'switchyard db status %s' lists them", name, log.Name())
 		}
 	}
 }

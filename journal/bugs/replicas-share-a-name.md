@@ -8,3 +8,4 @@ Found in a review, a loss. **Fixed.**
   One that sees another run of its name report on a check while it runs itself remembers that like any peer, and so also waits for a namesake that is silent.
 - **Tests.** `TestAReplicaGivesUpNothingThatAnotherOfItsNameHolds` and `TestAReplicaWaitsForASilentOneOfItsName`, in `replica`.
 - **Cost.** Such a database needs `db vouch` after a loss. Only the two can tell each other apart, so names must still differ.
+- **Since.** [Every correction waits for a vouch](lone-holder-taken-back.md), so no namesake is remembered. A replica that hears its name from further on leaves the vouch to that one.

@@ -8,3 +8,4 @@ Found in a review, a loss. **Fixed.**
   A restore may have lost the cursor, so it also waits if the store lacks the last snapshot that the log before the gap tells of, or is a directory to which no replica has ever written.
 - **Tests.** `TestAReplicaWhoseStoreIsNotMountedGivesNothingUp`, `TestAReplicaOnABareMountPointGivesUpNothingOfAFirstSnapshot` and `TestAReplicaWithNeitherItsStoreNorItsCursorGivesNothingUp`, in `replica`.
 - **Cost.** A database that has lost both its snapshots and part of its log needs `db vouch`.
+- **Since.** [Every correction waits for a vouch](lone-holder-taken-back.md), so these signs only serve to warn the operator.

@@ -144,7 +144,8 @@ func startADatabaseAfterARestore(t *testing.T, empty bool) {
 		defer operator.Wait()
 		operator.Go(func() { cmd.eventually("db", "bump-revision", "config", "--imported", "0", "--yes") })
 	}
-	db := start()
+	var db *configdb.DB
+	cmd.whileVouching("config", 1, func() { db = start() })
 
 	await(t, "the log can be trimmed past the gap", func() bool { return must(log.Trim(bounded(t), resumed))(t) == resumed })
 	db.Close()

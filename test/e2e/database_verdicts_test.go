@@ -69,11 +69,16 @@ func TestReplicasStopAndListTheTransactionsWhoseInputsWereLost(t *testing.T) {
 	run.ok(strings.Fields(advice)...)
 
 	run.start(args...)
+	await(t, "the status names the command", func() bool {
+		return strings.Contains(run.ok("db", "status", "config"), "\n  switchyard db vouch config ")
+	})
+	run.vouchOnceAlike("config", 1)
 	list, advice, _ := strings.Cut(run.eventually("db", "rejudge", "config"), "  switchyard ")
 	require.Contains(t, list, `if version("frozen") = 0 then put "told-failed"`)
 	require.Contains(t, list, `if version("frozen") = 1 then put "told-succeeded"`)
 	require.Contains(t, run.fails("db", "rejudge", "config", "--yes"), "--correction")
 	require.Contains(t, run.fails("db", "rejudge", "config", "--correction", "1", "--yes"), "not 1;")
+	require.Contains(t, run.ok("db", "status", "config"), "\n  switchyard db rejudge config\n")
 	const imported = 1 << 55
 	bump := []string{"db", "bump-revision", "config", "--imported", fmt.Sprint(imported)}
 	require.Contains(t, run.fails(append(bump, "--yes")...), "db rejudge")

@@ -108,7 +108,9 @@ func crossAGapAfterARehearsal(t *testing.T, rehearsal string, leftRunning bool) 
 		spare.awaitProblem(t, "log confirm config")
 		spare.command(t).ok("log", "confirm", "config")
 		spare.command(t).acceptLoss("config")
-		x, y := open(spare, 0), open(spare, 0)
+		var x database
+		spare.command(t).whileVouching("config", 1, func() { x = open(spare, 0) })
+		y := open(spare, 0)
 		await(t, "the rehearsal's database has written a snapshot, as any does after a gap", func() bool { return snapshots() > before })
 		x.Close()
 		y.Close()
@@ -134,10 +136,12 @@ func crossAGapAfterARehearsal(t *testing.T, rehearsal string, leftRunning bool) 
 
 	// A new replica has only the cluster's word for whose snapshots it may use.
 	if !leftRunning {
-		resp := must(open(c, 0).kv.Range(bounded(t), &pb.RangeRequest{Key: []byte("role")}))(t)
+		c.command(t).whileVouching("config", 1, func() { a = open(c, 0) })
+		resp := must(a.kv.Range(bounded(t), &pb.RangeRequest{Key: []byte("role")}))(t)
 		require.Contains(t, []string{"admin", "nobody"}, string(resp.Kvs[0].Value), "the last write may be among those lost")
 		return
 	}
+	c.command(t).vouchOnceAlike("config", 2)
 	await(t, "the database serves again", func() bool {
 		require.NoError(t, a.Err(), "a replica that ran through the restore")
 		soon, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -207,6 +211,8 @@ func TestADatabaseStartsAfterEveryMachineOfARestoredClusterIsLost(t *testing.T) 
 	c.command(t).ok("log", "confirm", "config")
 	c.command(t).acceptLoss("config")
 	c.placeSnapshots(t, store, "--use")
-	resp := must(kv(must(open())(t)).Range(bounded(t), &pb.RangeRequest{Key: []byte("role")}))(t)
+	var second *configdb.DB
+	c.command(t).whileVouching("config", 1, func() { second = must(open())(t) })
+	resp := must(kv(second).Range(bounded(t), &pb.RangeRequest{Key: []byte("role")}))(t)
 	require.Len(t, resp.Kvs, 1, "the key that the snapshots have")
 }

@@ -102,6 +102,7 @@ func restoreUnderADatabase(t *testing.T, backup string) {
 	_, advice, _ := strings.Cut(operator("log", "accept-loss", "config", "--from", "0"), "  switchyard ")
 	operator(strings.Fields(advice)...)
 
+	c.command(t).vouchOnceAlike("config", 2, "--as-node", c.Node("n1").Certs)
 	await(t, "the database serves again", func() bool {
 		for _, p := range replicas {
 			if !p.Running() {
