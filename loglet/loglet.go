@@ -9,7 +9,7 @@
 // through their task, and reach blocking libraries with [loop.Block]. Each call
 // ends, with an error if need be, within a few seconds of making no progress.
 //
-// A protocol implements [Loglet] and [Appender]. Every other interface is optional.
+// A protocol implements [Loglet], [Appender] and [Prover]. Every other interface is optional.
 // Package loglettest checks an implementation against everything said here.
 package loglet
 

@@ -1,9 +1,8 @@
 package loglet
 
 import (
-	"cmp"
-	"math"
-	"slices"
+	"errors"
+	"fmt"
 
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -70,58 +69,17 @@ func TryAppend(t *loop.Task, l Loglet, p Placement) error {
 	return nil
 }
 
-// Committed returns an offset below which a placement's batches are known to have been
-// reported committed, by whichever of its copies answer. A store that can tell has a method of
-// this name, and less is then given up when an operator accepts the loss of its majority.
-func Committed(t *loop.Task, s Store, p Placement) Offset {
-	if c, ok := s.(interface {
-		Committed(*loop.Task, Placement) Offset
-	}); ok {
-		return c.Committed(t, p)
-	}
-	return 0
-}
-
 // FillUncommitted is [Store.Fill] for batches of which only those below commit are known to be committed. Fill takes all of them to be,
 // and its copies may say so. A store whose copies record a commit point has a method of this name, which records none beyond commit.
+// Any other store takes only batches that are all committed.
 func FillUncommitted(t *loop.Task, s Store, p Placement, commit, length Offset, source Source) error {
 	if f, ok := s.(interface {
 		FillUncommitted(t *loop.Task, p Placement, commit, length Offset, source Source) error
 	}); ok {
 		return f.FillUncommitted(t, p, commit, length, source)
 	}
+	if commit < length {
+		return fmt.Errorf("%w: the protocol cannot store batches that may not be committed", errors.ErrUnsupported)
+	}
 	return s.Fill(t, p, length, source)
-}
-
-// A Span is the offsets from From up to, but not including, To.
-type Span struct{ From, To Offset }
-
-// Held returns the batches from an offset on that some copy of a placement still has, in order.
-// A store whose copies can have holes has a method of this name, so that what lies behind a hole is saved when an operator accepts
-// its loss. The method may return spans that overlap, in any order. Any other store is taken to end at the first batch that it cannot read.
-// It fails if a copy that may have more is only slow to answer.
-func Held(t *loop.Task, s Store, p Placement, from Offset) (held []Span, _ error) {
-	h, ok := s.(interface {
-		Held(*loop.Task, Placement, Offset) ([]Span, error)
-	})
-	if !ok {
-		for at := from; ; {
-			batches, err := s.Read(t, p, Range{From: at, To: math.MaxInt64, Limit: BulkRead})
-			if err != nil {
-				return held, nil
-			}
-			at += Offset(len(batches))
-			held = []Span{{from, at}}
-		}
-	}
-	spans, err := h.Held(t, p, from)
-	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
-	for _, span := range spans {
-		if last := len(held) - 1; last >= 0 && span.From <= held[last].To {
-			held[last].To = max(held[last].To, span.To)
-		} else if span.To > from {
-			held = append(held, Span{max(span.From, from), span.To})
-		}
-	}
-	return held, err
 }

@@ -153,6 +153,16 @@ func urgent(was, now *chain.Chain) bool {
 		was.Migration.Destination != now.Migration.Destination || was.Layout != now.Layout || (was.Recovery == nil) != (now.Recovery == nil)
 }
 
+// RecordedCommit returns the commit point that the manifest has for the open segment with an ID, or zero.
+func (b *Recorder) RecordedCommit(segment uint64) loglet.Offset {
+	for _, record := range b.manifest.Logs {
+		if record.Open.ID == segment {
+			return record.Open.End.Offset
+		}
+	}
+	return 0
+}
+
 func (b *Recorder) ask() {
 	b.asked++
 	b.wanted.Broadcast()

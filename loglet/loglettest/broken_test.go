@@ -32,6 +32,9 @@ var (
 	fillBlindly   = bug{"ignores a failed source", "FillInterrupted", "although its source failed"}
 	deleteNothing = bug{"deletes nothing", "DeleteOpen", "committed after Delete"}
 	deleteLazily  = bug{"leaves no tombstone", "DeleteBeforePrepare", "committed after Delete"}
+	proveNothing  = bug{"proves no commit", "Committed", "committed one after another"}
+	proveTail     = bug{"takes what is written for committed", "Committed", "were reported committed"}
+	lackProof     = bug{"has no Committed", "CommittedFilled", "is no loglet.Prover"}
 	sealInVain    = bug{"takes a failed seal for an empty segment", "Outage/freeze", "appends committed, but Seal returned"}
 )
 
@@ -50,6 +53,7 @@ func TestSuiteCatchesPlantedBugs(t *testing.T) {
 	for _, b := range []bug{
 		ackEarly, ackInline, ackSwapped, ackAfterClose, rememberOpen, shortTail, longTail,
 		readPastEnd, readPastLimit, readDamaged, fillBlindly, deleteNothing, deleteLazily, sealInVain,
+		proveNothing, proveTail, lackProof,
 	} {
 		t.Run(b.name, func(t *testing.T) {
 			h := Harness{Outages: []Fault{freeze}}
@@ -96,6 +100,18 @@ func (b *broken) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
 		err = nil
 	}
 	return tail, err
+}
+
+func (b *broken) Committed(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	switch b.bug {
+	case proveNothing:
+		return 0, nil
+	case proveTail:
+		return b.Seal(t, p)
+	case lackProof:
+		return loglet.Proven(t, struct{ loglet.Store }{b}, p)
+	}
+	return loglet.Proven(t, b.Loglet, p)
 }
 
 func (b *broken) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {

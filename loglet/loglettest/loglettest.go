@@ -91,6 +91,7 @@ func (h Harness) storeChecks() []check {
 		{"FillConcurrent", checkFillConcurrent},
 		{"DeleteFilled", checkDeleteFilled},
 		{"ListFilled", checkListFilled},
+		{"CommittedFilled", checkCommittedFilled},
 	}
 	checks = append(checks, under(h.Faults, "Fill", checkFillUnder)...)
 	checks = append(checks, under(h.Faults, "Delete", checkDeleteUnder)...)
@@ -111,10 +112,12 @@ func (h Harness) logletChecks() []check {
 		{"FillSealed", checkFillSealed},
 		{"DeleteOpen", checkDeleteOpen},
 		{"ListOpen", checkListOpen},
+		{"Committed", func(c *testCase) { checkCommitted(c, Fault{}) }},
 		{"DeleteBeforePrepare", checkDeleteBeforePrepare},
 	}...)
 	checks = append(checks, under(h.Faults, "Seal", checkSealUnder)...)
 	checks = append(checks, under(h.Faults, "SealAfterReturn", checkSealAfterReturn)...)
+	checks = append(checks, under(h.Faults, "Committed", checkCommitted)...)
 	checks = append(checks, under(h.Faults, "DeleteOpen", checkDeleteOpenUnder)...)
 	return append(checks, under(h.Outages, "Outage", checkOutage)...)
 }

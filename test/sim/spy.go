@@ -140,8 +140,8 @@ func (s spy) Feed(p loglet.Placement, slots loglet.Slots, deliver func(loglet.Of
 	}
 }
 
-func (s spy) Committed(t *loop.Task, p loglet.Placement) loglet.Offset {
-	return loglet.Committed(t, s.Loglet, p)
+func (s spy) Committed(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	return loglet.Proven(t, s.Loglet, p)
 }
 
 func (s spy) Held(t *loop.Task, p loglet.Placement, from loglet.Offset) ([]loglet.Span, error) {

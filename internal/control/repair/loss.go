@@ -68,7 +68,10 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		}
 	}
 	// An earlier accepted loss has allowed for a successor that it gave up, and for any that came after one.
-	end, limit := k.salvage(t, log, s, !ended && successor.AcceptedEnd == nil && !s.Contested)
+	end, limit, err := k.salvage(t, log, s, !ended && successor.AcceptedEnd == nil && !s.Contested)
+	if err != nil {
+		return Loss{}, err
+	}
 	// A restored log that is no longer recovering needs no seal to end its last segment.
 	decided := s.End == nil && s.AcceptedEnd == nil && s.Restored != nil && log.Chain.Recovery == nil && ended && !s.Contested
 	if s.End != nil && end == *s.End || decided && end == *s.Restored {
@@ -295,7 +298,9 @@ func (k *Repairer) stillHears(p *health.Peer, name string) bool {
 }
 
 // salvage returns the boundary up to which a segment can be read, and the offset at which it would have stopped anyway.
-func (k *Repairer) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, contested bool) (batch.Boundary, loglet.Offset) {
+// It fails if that offset would leave out intact batches which something may yet prove committed.
+func (k *Repairer) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, contested bool) (batch.Boundary, loglet.Offset, error) {
+	var unsure error
 	read, limit := s.Beginning(), batch.Boundary{Offset: math.MaxInt64}
 	if s.End != nil {
 		limit = *s.End
@@ -303,18 +308,20 @@ func (k *Repairer) salvage(t *loop.Task, log *virtuallog.Log, s *chain.Segment, 
 		limit = *s.Restored
 	} else if contested {
 		// The successor may have given the positions beyond the commit point to other entries.
-		limit = log.CommitPoint()
-		if protocol, err := k.logs.Protocols.Store(s.Placement.Protocol); err == nil {
-			limit.Offset = max(limit.Offset, loglet.Committed(t, protocol, s.Placement))
-		}
+		limit.Offset, unsure = k.committed(t, log.Name(), s)
 	}
-	if s.End == nil && s.AcceptedEnd != nil {
-		limit.Offset = min(limit.Offset, s.AcceptedEnd.Offset) // What has been given up does not come back.
+	if s.End == nil && s.AcceptedEnd != nil && s.AcceptedEnd.Offset <= limit.Offset {
+		limit.Offset, unsure = s.AcceptedEnd.Offset, nil // What has been given up does not come back.
+	}
+	if unsure != nil {
+		for range k.intact(t, s, limit.Offset, math.MaxInt64) {
+			return read, 0, api.Errorf(api.Error_REFUSED, "more of segment %d may be committed than %s can prove now, so nothing was given up: %v", s.Number, k.Name, unsure)
+		}
 	}
 	for batches := range k.readable(t, s, 0, limit.Offset) {
 		read = batches[len(batches)-1].End()
 	}
-	return read, limit.Offset
+	return read, limit.Offset, nil
 }
 
 // readable yields a range of a segment's batches in order, up to the first that cannot be read.

@@ -57,6 +57,8 @@ type Repairer struct {
 	BeforeSharedDelete func(*loop.Task) error
 	// RecordKept returns once a restore would have the store's records of what is kept.
 	RecordKept func(*loop.Task) error
+	// RecordedCommit, if set, returns the commit point that this node's disk has recorded for the open segment with an ID.
+	RecordedCommit func(segment uint64) loglet.Offset
 	// SaveUnproven durably appends to the operator's file with a name, and returns its path. It is called away from the loop.
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 	// UnopenedEtcd, if set, says why this node's member of the etcd protocol may have entries that cannot be read just yet, or is empty.
@@ -184,6 +186,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	probeMethod.Serve(e, k.serveProbe)
 	spaceMethod.Serve(e, k.serveSpace)
 	readsMethod.Serve(e, func(t *loop.Task, _ string, some *someBatches) (*bool, error) { return new(k.readsAny(t, some)), nil })
+	heardMethod.Handle(e, func(_ string, s *openSegment, reply func(*loglet.Offset, error)) { reply(new(k.heard(s)), nil) })
 	unopenedMethod.Handle(e, k.serveUnopened)
 	originalMethod.Handle(e, k.serveOriginal)
 	lacksMethod.Handle(e, k.takeLack)

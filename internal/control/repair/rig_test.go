@@ -72,6 +72,10 @@ type rig struct {
 	restorable bool
 	// cacheBytes, if set, is the size of the disk's cache on each node that starts.
 	cacheBytes int64
+	// appendsAt, if set, names the node that takes the appends.
+	appendsAt string
+	// outside, if set, makes the protocol "outside" from quorum on each node that starts.
+	outside func(*quorum.Loglet) loglet.Loglet
 }
 
 // A node is a machine, and the engine that runs on it unless that is nil.
@@ -249,7 +253,11 @@ func (r *rig) start(name string) {
 				}
 				return version.Newest
 			}
-			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": mounts{archives, n}}
+			protocols := virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": mounts{archives, n}}
+			if r.outside != nil {
+				protocols["outside"] = r.outside(fast)
+			}
+			return protocols
 		},
 	})
 	n.Store.InitialVersion = r.version
@@ -304,7 +312,8 @@ func (r *rig) tryAppend() error {
 	record := batch.Record{Writer: batch.NameWriter("", "w"), Sequence: uint64(r.tail), Count: 1, Entries: batch.PackEntries([][]byte{r.entry(r.tail)})}
 	record.Sign()
 	answers, err := loop.Await(r.Task, func(done func([]dedup.Answer, error)) {
-		r.home().Gateway.Append(r.log(), []batch.Record{record}, done)
+		gateway := r.nodes[cmp.Or(r.appendsAt, "n1")]
+		gateway.Gateway.Append(gateway.Logs.Get("log"), []batch.Record{record}, done)
 	})
 	if err == nil {
 		require.Equal(r.t, dedup.Answer{Value: uint64(r.tail)}, answers[0])

@@ -88,6 +88,12 @@ func (s *Store) Inspect(t *loop.Task, p loglet.Placement) (loglet.Extent, error)
 	return loglet.Extent{Tail: x[len(x)-1].To, Commit: x[len(x)-1].To}, nil
 }
 
+// Committed implements [loglet.Prover]. An archive holds only what was given to a fill.
+func (s *Store) Committed(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	extent, err := s.Inspect(t, p)
+	return extent.Commit, err
+}
+
 // searchedTail returns the offset after the last intact batch in a segment's parts.
 func (s *Store) searchedTail(t *loop.Task, blobs blob.Store, site loglet.Placement) (tail loglet.Offset, _ error) {
 	parts, err := listParts(t, blobs, site)

@@ -78,10 +78,16 @@ func (q *Loglet) Held(t *loop.Task, p loglet.Placement, _ loglet.Offset) (held [
 			for _, r := range reply.Stored {
 				held = append(held, loglet.Span(r))
 			}
-		} else if (errors.Is(err, loop.ErrTimeout) || errors.Is(err, rpc.ErrBroken)) && q.peers.Get(m.Node).Up {
-			return fmt.Errorf("%s is up, and does not say what it holds: wait for it, or stop it (%w)", m.Node, err)
 		}
-		return nil
+		return q.onlySlow(m.Node, err)
 	})
 	return held, err
+}
+
+// onlySlow returns an error if a question to a node has failed, and the node may answer the next.
+func (q *Loglet) onlySlow(node string, err error) error {
+	if (errors.Is(err, loop.ErrTimeout) || errors.Is(err, rpc.ErrBroken)) && q.peers.Get(node).Up {
+		return fmt.Errorf("%s is up, and does not say what it holds: wait for it, or stop it (%w)", node, err)
+	}
+	return nil
 }

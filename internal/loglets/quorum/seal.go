@@ -47,16 +47,16 @@ func (q *Loglet) SealAndTell(t *loop.Task, p loglet.Placement, tell func(tail lo
 	return tail, nil
 }
 
-// Committed serves [loglet.Committed]. It seals the members that it asks.
-func (q *Loglet) Committed(t *loop.Task, p loglet.Placement) (commit loglet.Offset) {
-	_ = loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error {
+// Committed implements [loglet.Prover]. It seals the members that it asks.
+func (q *Loglet) Committed(t *loop.Task, p loglet.Placement) (commit loglet.Offset, _ error) {
+	err := loop.Each(t, p.Members, func(t *loop.Task, _ int, m loglet.Member) error {
 		r, err := sealMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: m}, askTimeout)
 		if err == nil {
 			commit = max(commit, r.Commit)
 		}
-		return err
+		return q.onlySlow(m.Node, err)
 	})
-	return commit
+	return commit, err
 }
 
 // repair makes sure that a majority has synced everything from floor to tail.

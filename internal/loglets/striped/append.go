@@ -45,6 +45,7 @@ func (a *appender) AppendLent(raw []byte, holder *buffer.Buffer, done func(error
 		if err == nil {
 			a.committed[i]++
 		} else if a.err == nil {
+			a.closeStripes() // Otherwise they could record commits that are never reported.
 			a.err = err
 		}
 		a.settle()
@@ -79,7 +80,14 @@ func (a *appender) namedBy(names func(loglet.Appender) []string) []string {
 func (a *appender) Saturated() bool { return slices.ContainsFunc(a.children, loglet.Saturated) }
 
 func (a *appender) Close() {
+	a.closeStripes()
 	a.closed = true
+}
+
+func (a *appender) closeStripes() {
+	if a.closed || a.err != nil {
+		return
+	}
 	for _, child := range a.children {
 		child.Close()
 	}

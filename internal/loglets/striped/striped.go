@@ -19,6 +19,8 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
+var errNoStripes = errors.New("the placement has no stripes")
+
 // Loglet implements [loglet.Loglet]. A placement's children are its stripes.
 type Loglet struct {
 	loop     *loop.Loop
@@ -79,23 +81,38 @@ func (l *Loglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
 
 // Seal seals every stripe and returns the first gap.
 func (l *Loglet) Seal(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
-	gaps := make([]loglet.Offset, len(p.Children))
-	err := loop.Each(t, stripes(p), func(t *loop.Task, i int, s stripe) error {
-		tail, err := l.child.Seal(t, s.Placement)
-		gaps[i] = s.outer(tail)
-		return err
-	})
+	tail, err := firstGap(t, p, l.child.Seal)
 	if err != nil {
 		return 0, err
 	}
-	return slices.Min(gaps), nil
+	return tail, nil
+}
+
+// Committed implements [loglet.Prover]. A stripe may commit beyond another's gap, so only the first
+// gap among their commit points is the segment's.
+func (l *Loglet) Committed(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
+	return firstGap(t, p, func(t *loop.Task, p loglet.Placement) (loglet.Offset, error) { return loglet.Proven(t, l.child, p) })
+}
+
+// firstGap asks each stripe where it ends, and returns the lowest of those offsets in the segment.
+func firstGap(t *loop.Task, p loglet.Placement, end func(*loop.Task, loglet.Placement) (loglet.Offset, error)) (loglet.Offset, error) {
+	if len(p.Children) == 0 {
+		return 0, errNoStripes
+	}
+	gaps := make([]loglet.Offset, len(p.Children))
+	err := loop.Each(t, stripes(p), func(t *loop.Task, i int, s stripe) error {
+		inner, err := end(t, s.Placement)
+		gaps[i] = s.outer(inner)
+		return err
+	})
+	return slices.Min(gaps), err
 }
 
 // Read asks the stripes at once, and interleaves their answers until one runs out.
 func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, error) {
 	all := stripes(p)
 	if len(all) == 0 {
-		return nil, errors.New("the placement has no stripes")
+		return nil, errNoStripes
 	}
 	if r.From >= r.To {
 		return nil, errors.New("the range is empty")

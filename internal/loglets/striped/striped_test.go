@@ -24,7 +24,10 @@ type puppetStripe struct {
 	batches [][]byte
 	waiting []func(error)
 	sealed  bool
+	closes  int
 }
+
+func (s *puppetStripe) Close() { s.closes++ }
 
 func (s *puppetStripe) Append(batch []byte, done func(error)) {
 	s.batches, s.waiting = append(s.batches, batch), append(s.waiting, done)
@@ -121,6 +124,19 @@ func TestOneStripeStopsTheSegment(t *testing.T) {
 		}
 		if stripes[3].answer(1, loglet.ErrSealed); failed != 4 {
 			t.Errorf("%d of 4 appends failed without waiting for the other stripes", failed)
+		}
+	})
+}
+
+func TestAFailureClosesEveryStripeOnce(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l, p, stripes := place(t, task, loglet.Request{})
+		appender := l.Open(p)
+		appender.Append([]byte{1}, func(error) {})
+		for _, step := range []func(){func() { stripes[0].answer(1, loglet.ErrSealed) }, appender.Close} {
+			if step(); slices.ContainsFunc(stripes, func(s *puppetStripe) bool { return s.closes != 1 }) {
+				t.Fatal("a stripe may still commit, or was closed twice")
+			}
 		}
 	})
 }
