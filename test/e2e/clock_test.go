@@ -58,3 +58,23 @@ func TestALeaderWhoseClockIsWrongRemovesAMemberThatStaysAway(t *testing.T) {
 		return slices.ContainsFunc(c.status(t).Nodes, func(n *api.NodeStatus) bool { return n.Name == "n3" && !n.MetadataMember })
 	})
 }
+
+// Every machine boots with a wrong date, until NTP sets it.
+func TestWrongClocksOnEveryNodeTrimNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	long, brief := c.createLog(t, "long", nil), c.createLog(t, "brief", nil)
+	require.NoError(t, long.SetPolicy(bounded(t), &api.Policy{RetainAge: durationpb.New(7 * 24 * time.Hour)}))
+	require.NoError(t, brief.SetPolicy(bounded(t), &api.Policy{RetainAge: durationpb.New(time.Second)}))
+	for i, clockError := range []string{"-720h", "0s", "720h", "0s"} {
+		requireAppend(t, long, fmt.Sprint("order ", i), i)
+		requireAppend(t, brief, fmt.Sprint("order ", i), i)
+		for _, n := range c.Nodes() {
+			n.Kill()
+			n.Command = append(n.Command, "--clock-error="+clockError)
+		}
+		c.restart(t, c.Nodes()...)
+		await(t, "the brief log is trimmed", func() bool { return must(brief.Bounds(bounded(t)))(t).TrimPoint == uint64(i+1) })
+		require.Zero(t, must(long.Bounds(bounded(t)))(t).TrimPoint, "the trim point of a log that keeps seven days")
+	}
+}

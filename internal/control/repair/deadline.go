@@ -3,12 +3,12 @@ package repair
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/flow/background"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -16,7 +16,7 @@ import (
 // A policy is applied to a log that is awake every second. Nothing is appended to a dormant log, so its policy
 // is applied only when it wakes, when its chain changes, when a cursor moves, when a quota is set, or when one of its segments comes of age.
 
-// datesEvery bounds a wait that goes by the cluster's clocks, since those may be corrected meanwhile.
+// datesEvery bounds a wait for something that may come sooner than it seems, such as a misdated segment's age.
 const datesEvery = time.Minute
 
 func (k *Repairer) logWoke(log *virtuallog.Log) {
@@ -47,8 +47,8 @@ func (k *Repairer) followQuotas() {
 }
 
 // awaitDeadline has a dormant log's policy applied when that could next do anything. It was last
-// applied when the clocks had reached a time, and the open segment had an age.
-func (k *Repairer) awaitDeadline(w *logState, own *sequencer.Sequencer, reached time.Time, age time.Duration) {
+// applied to a chain whose stopwatch had a reading, when the open segment had an age.
+func (k *Repairer) awaitDeadline(w *logState, own *sequencer.Sequencer, applied *chain.Chain, elapsed, age time.Duration) {
 	var waits []time.Duration
 	c := w.Chain
 	if own.CommitPoint().Position > own.Segment.Start {
@@ -63,12 +63,8 @@ func (k *Repairer) awaitDeadline(w *logState, own *sequencer.Sequencer, reached 
 		}
 	}
 	for _, limit := range []time.Duration{c.Policy.Retain.Age, c.Policy.Cursors.Age} {
-		sealed := c.Segments.Len() - 1
-		young := sort.Search(sealed, func(i int) bool { return c.Segments.At(i).Age(reached) < limit })
-		if young < sealed && reached.IsZero() {
-			waits = append(waits, retainEvery)
-		} else if young < sealed {
-			waits = append(waits, min(limit-c.Segments.At(young).Age(reached), datesEvery))
+		if young := applied.Segment(applied.Young(limit, elapsed)); limit > 0 && young.End != nil {
+			waits = append(waits, min(cmp.Or(max(limit-applied.Age(young, elapsed), 0), datesEvery), datesEvery))
 		}
 	}
 	if k.cursorsMoved(w) {

@@ -178,8 +178,8 @@ func (l *lane) jobAt(w *logState, number uint64) job {
 	var wait time.Duration
 	switch action := k.nextAction(w, s); {
 	case action == rest && !l.fills && k.awaitsArchive(w.Chain, s) && !k.outOfReach(s.Placement):
-		// It looks again within the hour, since the clocks may have been corrected by then.
-		wait = min(max(w.Chain.Policy.ArchiveAfter-s.Age(k.peers.Reached()), time.Second), time.Hour)
+		// It looks again within the hour, since another node may have measured more by then.
+		wait = min(max(w.Chain.Policy.ArchiveAfter-w.Chain.Age(s, k.Elapsed(w.Chain)), time.Second), time.Hour)
 	case action != rest && (action == fill) == l.fills:
 		wait = max(w.retryState(s).left(k.Now()), k.forbearance(w, s, action))
 		if wait <= 0 {

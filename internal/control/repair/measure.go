@@ -70,7 +70,7 @@ func lessCheckpoint(space uint64, to batch.Boundary, checkpoint uint64) uint64 {
 
 // measure asks about the segments whose padding decides how far the policy trims, and reports whether it has all the answers.
 func (k *Repairer) measure(t *loop.Task, w *logState) (complete bool) {
-	c, began, now, commitPoint := w.Chain, t.Now(), k.peers.Reached(), w.CommitPoint()
+	c, began, now, commitPoint := w.Chain, t.Now(), k.Elapsed(w.Chain), w.CommitPoint()
 	if c.Policy.Retain.Bytes == 0 && c.Policy.Cursors.Bytes == 0 {
 		return true
 	}

@@ -32,13 +32,19 @@ var errNotDue = errors.New("the notice of the deletion has not run out")
 
 // A wait is what a node remembers of archived garbage, so that it need not ask the archive about all of it in every pass.
 type wait struct {
-	// until is when to ask the archive again. Nothing is deleted before earliest, however old its notice is.
-	until, earliest time.Time
+	// until is when to ask the archive again, by this node's clock.
+	until time.Time
+	// notices are those that this node has found, by location.
+	notices map[string]sighting
 	// waived is set once an operator has asked for the deletion to be made at once.
 	waived bool
 	// withheld is set if the notice has run out, and this cluster may be a clone. See original.go.
 	withheld bool
 }
+
+// A sighting is the date of a notice, and when this node first found it. The date only tells one notice from the next. The
+// clocks may have been wrong then or be wrong now, so a notice has run only for as long as this node has measured.
+type sighting struct{ given, seen time.Time }
 
 // A waitKey names archived garbage. A restore condemns each location of a placement by itself, so the ID is not enough.
 type waitKey struct {
@@ -63,16 +69,14 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 		}
 		return store.Delete(t, p)
 	}
-	w, known := k.waits[keyOf(p)]
-	began := t.Now()
+	w, began := k.waits[keyOf(p)], t.Now()
 	now, agreed := k.peers.Agreed()
 	if !agreed && !w.waived {
-		return errNoDate // By a clock that is behind, a notice would have run out as soon as it was given.
-	} else if !known {
-		// Both clusters may have been down since an old notice was given, so the other gets time to read it now.
-		w.earliest = now.Add(2 * k.lookGap())
-	} else if !w.waived && k.peers.Reached().Before(w.until) {
+		return errNoDate // A node of 0.2.1 goes by the notice's date.
+	} else if !w.waived && began.Before(w.until) {
 		return errNotDue
+	} else if w.notices == nil {
+		w.notices = map[string]sighting{}
 	}
 	var (
 		failures []error
@@ -82,17 +86,20 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 		if !w.waived {
 			given, err := archive.GiveNotice(t, site, now.Add(t.Since(began)))
 			if errors.Is(err, chain.ErrNotMounted) { // This is no failure, since an operator may have closed the archive.
-				until = later(until, now.Add(k.lookGap()))
+				until = later(until, began.Add(k.lookGap()))
 				continue
 			} else if err != nil || given.IsZero() {
 				failures = append(failures, err)
 				continue
 			}
-			if due := later(w.earliest, given.Add(k.options.ArchiveDeleteAfter)); k.peers.Reached().Before(due) {
+			if !w.notices[site.Location].given.Equal(given) {
+				w.notices[site.Location] = sighting{given, t.Now()}
+			}
+			if due := w.notices[site.Location].seen.Add(k.options.ArchiveDeleteAfter); t.Now().Before(due) {
 				until = later(until, due)
 				continue
 			} else if w.withheld = !k.original; w.withheld {
-				until = later(until, now.Add(k.lookGap()))
+				until = later(until, began.Add(k.lookGap()))
 				continue
 			}
 		}
@@ -119,14 +126,31 @@ func (k *Repairer) deleteGarbage(t *loop.Task, store loglet.Store, p loglet.Plac
 	return err
 }
 
+// creditNotices lets the notices that are running count from their dates. Only an operator's word
+// that no other cluster needs the segments makes up for the proof that a restart has lost.
+func (k *Repairer) creditNotices() {
+	reached, now := k.peers.Reached(), k.Now()
+	for key, w := range k.waits {
+		for location, n := range w.notices {
+			// Both clusters may have been down since the notice was given, so the other still gets time to read it.
+			age := min(reached.Sub(n.given), k.options.ArchiveDeleteAfter-2*k.lookGap())
+			if age > now.Sub(n.seen) {
+				w.notices[location], w.until = sighting{n.given, now.Add(-age)}, time.Time{}
+			}
+		}
+		k.waits[key] = w
+	}
+	k.sharedGarbage.Trigger()
+}
+
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // planDeletions forgets the waits of whatever is no longer garbage, and has the bin emptied again when the first of the rest ends.
 func (k *Repairer) planDeletions(garbage []metastore.Garbage) {
-	waiting, next := map[waitKey]bool{}, maxLookGap // The clocks may be set meanwhile.
+	waiting, next := map[waitKey]bool{}, maxLookGap
 	for _, g := range garbage {
 		if w, ok := k.waits[keyOf(g.Placement)]; ok {
-			waiting[keyOf(g.Placement)], next = true, min(next, w.until.Sub(k.peers.Now()))
+			waiting[keyOf(g.Placement)], next = true, min(next, w.until.Sub(k.Now()))
 		}
 	}
 	maps.DeleteFunc(k.waits, func(key waitKey, w wait) bool { return !waiting[key] && !w.waived }) // A purge may have listed the bin later.

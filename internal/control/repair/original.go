@@ -28,6 +28,7 @@ func (k *Repairer) serveOriginal(_ string, known *bool, reply func(*bool, error)
 // VouchOriginal takes an operator's word that no other cluster needs this one's archived segments, and passes it on.
 func (k *Repairer) VouchOriginal(t *loop.Task) {
 	k.original = true
+	k.creditNotices()
 	k.shareOriginal(t, k.others())
 }
 

@@ -135,7 +135,10 @@ type logState struct {
 	// alarms are set for the segments that time alone will give a job, by number.
 	alarms map[uint64]*background.Timer
 	// head is that of the chain before the last change.
-	head   chain.Head
+	head chain.Head
+	// stopwatchSeen is when this node first saw the stopwatch at its present reading.
+	stopwatchSeen time.Time
+
 	census census
 	// copies is for [Repairer.Copies], and negative if there is no answer.
 	copies int
@@ -194,6 +197,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 		reply(new(finding.Lines(k.problems(*about))), nil)
 	})
 	e.Go(k.watchPeers)
+	e.Go(k.saveStopwatches)
 	e.Go(k.scrub)
 	e.Go(k.settleExtents)
 	e.Go(k.scrubArchives)
@@ -222,20 +226,23 @@ func (k *Repairer) chainChanged(log *virtuallog.Log) {
 	} else {
 		w := k.logStates[log]
 		if w == nil {
-			w = &logState{Log: log, copies: -1, head: log.Chain.Head, alarms: map[uint64]*background.Timer{}, doubts: map[uint64]doubt{}, measurements: map[uint64]measurement{}}
+			w = &logState{Log: log, copies: -1, head: log.Chain.Head, stopwatchSeen: k.Now(), alarms: map[uint64]*background.Timer{}, doubts: map[uint64]doubt{}, measurements: map[uint64]measurement{}}
 			w.census.cohorts = map[string]*Cohort{}
 			w.trimming = k.newJob("trimming a log", background.After(0), func(t *loop.Task) error { return k.trim(t, w) })
 			w.dating = k.newJob("dating segments", background.After(0), func(t *loop.Task) error { return k.date(t, w) })
 			k.logStates[log] = w
 		}
-		w.changed = k.Now()
+		if w.changed = k.Now(); !sameStopwatch(&w.head, &log.Chain.Head) {
+			w.stopwatchSeen = w.changed
+		}
 		k.recount(w)
 		was, now := w.head, log.Chain.Head
 		if now.Migration.Destination != was.Migration.Destination || now.Policy.Archive != was.Policy.Archive {
 			w.retryStates = nil
 		}
 		if now.Migration != was.Migration || now.Policy != was.Policy || now.Layout.Replicas != was.Layout.Replicas ||
-			now.Layout.Thin != was.Layout.Thin || now.TrimPaused != was.TrimPaused || now.Recovery == nil && was.Recovery != nil {
+			now.Layout.Thin != was.Layout.Thin || now.TrimPaused != was.TrimPaused || now.Recovery == nil && was.Recovery != nil ||
+			now.Policy.ArchiveAfter > 0 && now.Stopwatch.Started() && !was.Stopwatch.Started() {
 			k.reviewAll(w)
 		}
 		w.forget(now.First)

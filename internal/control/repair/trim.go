@@ -2,7 +2,6 @@ package repair
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
@@ -26,7 +25,7 @@ func (k *Repairer) reviewTrim(w *logState) {
 	if k.trims(w) && (k.watchful(w) || c.Drop(c.Open().Number) != nil) {
 		w.trimming.Trigger()
 	}
-	if c.Undated() < c.Open().Number && k.trims(w) {
+	if c.NeedsDate() && k.trims(w) {
 		w.dating.Trigger()
 	}
 }
@@ -48,7 +47,7 @@ func (k *Repairer) watchful(w *logState) bool {
 }
 
 func (k *Repairer) trim(t *loop.Task, w *logState) error {
-	reached, age := k.peers.Reached(), k.Since(w.Opened)
+	applied, elapsed, age := w.Chain, k.Elapsed(w.Chain), k.Since(w.Opened)
 	measured := k.measure(t, w)
 	store, keptBelow := k.logs.Store, uint64(0)
 	if change := k.drop(w, w.Chain); change != nil {
@@ -65,7 +64,7 @@ func (k *Repairer) trim(t *loop.Task, w *logState) error {
 			}
 			return change
 		}
-		return c.Retain(k.peers.Reached(), w.CommitPoint(), k.counted(w))
+		return c.Retain(k.Elapsed(c), w.CommitPoint(), k.counted(w))
 	})
 	// Each change to the chain brings another run, so cursors that never rest would have it written all the time.
 	if err == nil && t.Since(w.followed) >= retainEvery {
@@ -83,7 +82,7 @@ func (k *Repairer) trim(t *loop.Task, w *logState) error {
 	// A sequencer that is starting will soon be able to drop one more.
 	own := k.sequencers.Sequencer(w.Log)
 	if own != nil && own.Dormant() && measured && k.watchful(w) && k.drop(w, w.Chain) == nil {
-		k.awaitDeadline(w, own, reached, age)
+		k.awaitDeadline(w, own, applied, elapsed, age)
 	} else if k.trims(w) && k.watchful(w) || own != nil && own.Err == nil && !own.CommitPoint().Checkpointed() {
 		w.trimming.TriggerIn(retainEvery)
 	}
@@ -108,23 +107,6 @@ func (k *Repairer) followCursors(t *loop.Task, w *logState) error {
 func (k *Repairer) cursorsMoved(w *logState) bool {
 	c := w.Chain
 	return c.TrimTarget > c.Trim && !c.TrimPaused && k.logs.Store.Cursors.Reach(c) > c.Trim
-}
-
-var errNoDate = errors.New("no majority of the nodes' clocks agrees")
-
-// date records when a log's segments were sealed. The handover cannot do so itself, because it would
-// have to wait for the other nodes' clocks. A log with no policy is dated too, since it may get one.
-func (k *Repairer) date(t *loop.Task, w *logState) error {
-	open, seen := w.Chain.Open().Number, t.Now()
-	t.Sleep(retainEvery) // Meanwhile every node is pinged.
-	if w.Deleted || !k.trims(w) {
-		return nil
-	}
-	date := k.peers.DateOf(seen)
-	if date.IsZero() {
-		return errNoDate
-	}
-	return k.update(t, w, func(c *chain.Chain) *chain.Change { return c.SetDate(open, date, k.checkpoint(w, open)) })
 }
 
 // drop removes the segments that trimming has passed, but for the newest committed

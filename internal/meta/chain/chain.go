@@ -60,6 +60,8 @@ type Head struct {
 	TrimAsked batch.Position `json:"trim_asked,omitempty"`
 
 	Policy Policy `json:"policy,omitzero"`
+	// Stopwatch measures the ages that the policy goes by. See age.go.
+	Stopwatch Stopwatch `json:"stopwatch,omitzero"`
 	// Migration is where an operator last asked the older segments to go.
 	Migration MigrationTarget `json:"migration,omitzero"`
 	// LostTo is the end of the last gap. See loss.go.
@@ -159,8 +161,9 @@ type Segment struct {
 	// Sealed is when, by the clock of the node that did it. That clock may be wrong, so this is only a hint.
 	Sealed time.Time `json:"sealed,omitzero"`
 	// Date is a time by which the segment had been sealed, according to a majority of the nodes' clocks.
-	// Its age is counted from there. It is set soon after the seal, and until then the segment has no age.
-	Date time.Time `json:"date,omitzero"`
+	// Stamp is the stopwatch's reading then. Both are set soon after the seal, and until then the segment has no age.
+	Date  time.Time     `json:"date,omitzero"`
+	Stamp time.Duration `json:"stamp,omitempty"`
 	// NextCheckpoint is the size of the checkpoint that the next segment begins with, if that is large. It is set with the date.
 	NextCheckpoint uint64 `json:"next_checkpoint,omitempty"`
 

@@ -32,7 +32,7 @@ func (c *Chain) Revise(versions []*Segment) *Change {
 			continue
 		}
 		revised := *next
-		revised.Origin, revised.Date, revised.NextCheckpoint = old.Origin, old.Date, old.NextCheckpoint
+		revised.Origin, revised.Date, revised.Stamp, revised.NextCheckpoint = old.Origin, old.Date, old.Stamp, old.NextCheckpoint
 		change.Segments = append(change.Segments, &revised)
 		for _, p := range old.Placements() {
 			if rest, ok := revised.Leftover(p); ok {

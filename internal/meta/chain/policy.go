@@ -74,48 +74,19 @@ func (c *Chain) SetPolicy(p Policy) *Change {
 	return change
 }
 
-// Age is how long the segment had been sealed at a time, or less.
-func (s *Segment) Age(now time.Time) time.Duration {
-	if s.Date.IsZero() {
-		return 0
-	}
-	return max(0, now.Sub(s.Date))
-}
-
-// Undated is the number of the first segment that has no date, which is the open one if all
-// the others have. Segments are dated in order, so none after it has a date either.
-func (c *Chain) Undated() uint64 {
-	return c.First + uint64(sort.Search(c.Segments.Len()-1, func(i int) bool { return c.Segments.At(i).Date.IsZero() }))
-}
-
-// SetDate gives a date to the undated segments below a number, all of which had been sealed by then.
-// It also records the size of the checkpoint that follows them.
-func (c *Chain) SetDate(below uint64, date time.Time, checkpoint uint64) *Change {
-	change := &Change{Head: c.Head}
-	for number := c.Undated(); number < below && len(change.Segments) < MaxRevised; number++ {
-		dated := *c.Segment(number)
-		dated.Date, dated.NextCheckpoint = date, checkpoint
-		change.Segments = append(change.Segments, &dated)
-	}
-	if len(change.Segments) == 0 {
-		return nil
-	}
-	return change
-}
-
 // A Space says how much of a disk a segment is known to take up to a boundary. That is no more than its [Segment.Footprint].
 type Space func(*Segment, batch.Boundary) uint64
 
-// Retain asks to trim what the policy does not keep, given a time that has certainly come,
+// Retain asks to trim what the policy does not keep, given a reading of the stopwatch,
 // and the commit point of the open segment.
-func (c *Chain) Retain(now time.Time, commitPoint batch.Boundary, space Space) *Change {
+func (c *Chain) Retain(elapsed time.Duration, commitPoint batch.Boundary, space Space) *Change {
 	if c.TrimPaused {
 		return nil
 	}
 	head := c.Head
-	head.TrimTarget = c.horizon(c.Policy.Retain, c.TrimTarget, now, commitPoint, space)
+	head.TrimTarget = c.horizon(c.Policy.Retain, c.TrimTarget, elapsed, commitPoint, space)
 	if head.TrimTarget > c.Overrule {
-		head.Overrule = min(head.TrimTarget, c.horizon(c.Policy.Cursors, c.Overrule, now, commitPoint, space))
+		head.Overrule = min(head.TrimTarget, c.horizon(c.Policy.Cursors, c.Overrule, elapsed, commitPoint, space))
 	}
 	if head.TrimTarget == c.TrimTarget && head.Overrule == c.Overrule {
 		return nil
@@ -124,11 +95,15 @@ func (c *Chain) Retain(now time.Time, commitPoint batch.Boundary, space Space) *
 }
 
 // horizon is the end of the last segment that is beyond a limit, if that is above a floor.
-func (c *Chain) horizon(l Limit, floor batch.Position, now time.Time, commitPoint batch.Boundary, space Space) batch.Position {
+func (c *Chain) horizon(l Limit, floor batch.Position, elapsed time.Duration, commitPoint batch.Boundary, space Space) batch.Position {
 	if l == (Limit{}) {
 		return floor
 	}
-	old := func(s *Segment) bool { return l.Age > 0 && s.Age(now) >= l.Age }
+	var young uint64
+	if l.Age > 0 {
+		young = c.Young(l.Age, elapsed)
+	}
+	old := func(s *Segment) bool { return s.Number < young }
 	beyond := sort.Search(c.Segments.Len()-1, func(i int) bool {
 		s := c.Segments.At(i)
 		return (l.Bytes == 0 || c.Segments.footprintAfter(s.Number)+c.Open().Footprint(commitPoint) < l.Bytes) && !old(s)

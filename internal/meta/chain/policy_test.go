@@ -10,7 +10,7 @@ import (
 // dated returns a chain whose two sealed segments end at 10 and 20, and were dated at a time.
 func dated(t *testing.T, at time.Time) *Chain {
 	c := ending(t, 10, 20)
-	return apply(t, c, c.SetDate(2, at, 0))
+	return apply(t, c, c.SetDate(2, at, 0, 0))
 }
 
 func TestRaisingALimitWithdrawsWhatOnlyTheOldOneAskedToTrim(t *testing.T) {
@@ -18,7 +18,7 @@ func TestRaisingALimitWithdrawsWhatOnlyTheOldOneAskedToTrim(t *testing.T) {
 	c := dated(t, began)
 	c = apply(t, c, c.RequestTrim(5))
 	c = apply(t, c, c.SetPolicy(Policy{Retain: Limit{Age: time.Minute}}))
-	c = apply(t, c, c.Retain(began.Add(time.Hour), c.Open().Beginning(), (*Segment).Footprint))
+	c = apply(t, c, c.Retain(time.Hour, c.Open().Beginning(), (*Segment).Footprint))
 	require.EqualValues(t, 20, c.TrimTarget)
 	c = apply(t, c, c.SetPolicy(Policy{Retain: Limit{Age: 24 * time.Hour}}))
 	require.EqualValues(t, 5, c.TrimTarget)
@@ -34,8 +34,9 @@ func TestACancelledTrimGoesNoFurtherThanItHasGot(t *testing.T) {
 
 func TestASegmentsAgeOwesNothingToItsSealersClock(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	s := Segment{Sealed: now.Add(-1000 * time.Hour)}
-	require.Zero(t, s.Age(now))
-	s.Date = now.Add(-time.Minute)
-	require.Equal(t, time.Minute, s.Age(now))
+	c := ending(t, 10)
+	c.Segment(0).Sealed = now.Add(-1000 * time.Hour)
+	require.Zero(t, c.Age(c.Segment(0), time.Hour))
+	c = apply(t, c, c.SetDate(1, now, time.Hour, 0))
+	require.Equal(t, time.Minute, c.Age(c.Segment(0), time.Hour+time.Minute))
 }

@@ -12,11 +12,11 @@ import (
 //
 // It is for warning an operator, so unlike [Chain.Retain] it errs on the side of loss:
 // it counts each segment that has any entry beyond a limit, the open one too.
-func (c *Chain) Endangered(p Policy, now time.Time, commitPoint batch.Boundary) batch.Position {
-	requested := max(c.TrimTarget, c.touched(p.Retain, now, commitPoint))
+func (c *Chain) Endangered(p Policy, now time.Time, elapsed time.Duration, commitPoint batch.Boundary) batch.Position {
+	requested := max(c.TrimTarget, c.touched(p.Retain, now, elapsed, commitPoint))
 	return max(
-		c.touched(p.Retain.lowered(c.Policy.Retain), now, commitPoint),
-		min(requested, c.touched(p.Cursors.lowered(c.Policy.Cursors), now, commitPoint)))
+		c.touched(p.Retain.lowered(c.Policy.Retain), now, elapsed, commitPoint),
+		min(requested, c.touched(p.Cursors.lowered(c.Policy.Cursors), now, elapsed, commitPoint)))
 }
 
 // Lowers reports whether a new policy has a limit that is stricter than it was.
@@ -36,7 +36,7 @@ func (l Limit) lowered(was Limit) Limit {
 }
 
 // touched is the end of the last segment that starts beyond a limit, or zero.
-func (c *Chain) touched(l Limit, now time.Time, commitPoint batch.Boundary) batch.Position {
+func (c *Chain) touched(l Limit, now time.Time, elapsed time.Duration, commitPoint batch.Boundary) batch.Position {
 	beyond := sort.Search(c.Segments.Len(), func(i int) bool {
 		s := c.Segments.At(i)
 		bytes := c.Segments.footprintAfter(s.Number) + c.Open().Footprint(commitPoint)
@@ -46,7 +46,7 @@ func (c *Chain) touched(l Limit, now time.Time, commitPoint batch.Boundary) batc
 		return l.Bytes == 0 || bytes <= l.Bytes
 	})
 	for i := c.Segments.Len() - 1; l.Age > 0 && i >= beyond; i-- { // The times of different clocks need not rise along the chain.
-		if c.mayBeAsOld(i, l.Age, now) {
+		if c.mayBeAsOld(i, l.Age, now, elapsed) {
 			beyond = i + 1
 		}
 	}
@@ -64,10 +64,11 @@ const clockSlack = 10 * time.Second
 
 // mayBeAsOld reports whether the segment at an index may have begun an age ago, or earlier.
 //
-// Its origin has the time of one node's clock, which may have been ahead. The dates by which retention goes are
-// the majority's, and each bounds the beginning from above. If the origin is still in the future, the age is unknown.
-func (c *Chain) mayBeAsOld(i int, age time.Duration, now time.Time) bool {
+// Its origin has the time of one node's clock, which may have been ahead. The majority's dates and the
+// stopwatch's stamps each bound the beginning from above. If the origin is still in the future, the age is unknown.
+func (c *Chain) mayBeAsOld(i int, age time.Duration, now time.Time, elapsed time.Duration) bool {
 	s := c.Segments.At(i)
 	since := now.Sub(s.Origin.Time)
-	return since >= age || since < -clockSlack || s.Age(now) >= age || i > 0 && c.Segments.At(i-1).Age(now) >= age
+	old := func(s *Segment) bool { return !s.Date.IsZero() && now.Sub(s.Date) >= age || c.Age(s, elapsed) >= age }
+	return since >= age || since < -clockSlack || old(s) || i > 0 && old(c.Segments.At(i-1))
 }

@@ -80,7 +80,8 @@ func (s *Store) ConfirmAccessTokens(t *loop.Task, chosen func(*AccessToken) bool
 
 // DeleteLapsedAccessTokens deletes the tokens that had expired or been revoked by a time.
 // It returns when the first of the others lapses, which is zero if none ever does.
-func (s *Store) DeleteLapsedAccessTokens(t *loop.Task, by time.Time) (next time.Time, _ error) {
+// If there is a spare, it is asked about each lapsed token, and those that it names stay.
+func (s *Store) DeleteLapsedAccessTokens(t *loop.Task, by time.Time, spare func(AccessToken) bool) (next time.Time, _ error) {
 	var (
 		lapsed           []AccessToken
 		purged, purgedAt Revision
@@ -97,6 +98,9 @@ func (s *Store) DeleteLapsedAccessTokens(t *loop.Task, by time.Time) (next time.
 			return !at.IsZero() && !at.After(by)
 		})
 	})
+	if spare != nil {
+		lapsed = slices.DeleteFunc(lapsed, spare)
+	}
 	for some := range slices.Chunk(lapsed, maxWrites) {
 		txn := Txn{If: []Pair{{Key: purgedKey, Revision: purgedAt}}}
 		for _, token := range some {

@@ -53,7 +53,7 @@ func TestANodeThatIsCutOffFromTheStoreHearsOfARevocationFromAnother(t *testing.T
 				s.b.kv.Deaf = true
 				s.revoke("2")
 				if deleted {
-					s.must(s.a.DeleteLapsedAccessTokens(s.Task, s.Now()))
+					s.must(s.a.DeleteLapsedAccessTokens(s.Task, s.Now(), nil))
 				}
 				valid := s.accepted(s.b)
 				s.Sleep(10 * time.Second)
@@ -240,7 +240,7 @@ func TestANodeThatIsAloneWithAnOwnEtcdWritesNoVersionKey(t *testing.T) {
 			_, err := s.a.PutAccessToken(t, metastore.AccessToken{Digest: "new"})
 			return err
 		}))
-		_, err := s.a.DeleteLapsedAccessTokens(s.Task, s.Now())
+		_, err := s.a.DeleteLapsedAccessTokens(s.Task, s.Now(), nil)
 		require.Error(t, err)
 		require.Equal(t, before, s.store.Revision())
 	})

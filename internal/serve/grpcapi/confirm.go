@@ -94,7 +94,7 @@ func (s *Server) warnOfPolicy(t *loop.Task, name string, policy chain.Policy) er
 	now := slices.MaxFunc([]time.Time{s.Engine.Peers.Reached(), t.Now()}, time.Time.Compare)
 	if !exact {
 		return unconfirmed("log %q does not answer now, so it may already be beyond the limits of this policy, which would trim entries for good", name)
-	} else if to := c.Endangered(policy, now, tail); to > c.Trim {
+	} else if to := c.Endangered(policy, now, s.Engine.Repairer.Elapsed(c), tail); to > c.Trim {
 		return unconfirmed("log %q is already beyond the limits of this policy, which would trim up to %s for good", name, describeEntries(c, to))
 	}
 	return nil

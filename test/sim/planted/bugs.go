@@ -491,13 +491,13 @@ var bugs = []bug{
 
 	// Clocks.
 	{"retention-by-own-clock", "", []edit{
-		{"internal/control/repair/trim.go", "Retain(k.peers.Reached(),", "Retain(t.Now(),"},
+		{"internal/control/repair/trim.go", "Retain(k.Elapsed(c),", "Retain(t.Since(c.Stopwatch.Began),"},
 	}},
 	{"age-from-the-sealers-clock", "", []edit{
-		{"internal/meta/chain/policy.go", "if s.Date.IsZero() {", "if true {\nreturn now.Sub(s.Sealed)\n} else if false {"},
+		{"internal/meta/chain/age.go", "return max(0, elapsed-s.Stamp)", "return w.Began.Add(elapsed).Sub(s.Sealed)"},
 	}},
 	{"archiving-by-own-clock", "", []edit{
-		{"internal/control/repair/plan.go", "s.Age(k.peers.Reached())", "s.Age(k.Now())"},
+		{"internal/control/repair/plan.go", "c.Age(s, k.Elapsed(c))", "c.Age(s, k.Since(c.Stopwatch.Began))"},
 	}},
 
 	// When a handover begins.
