@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -14,8 +15,10 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 func TestAnotherSegmentsObjectsAtOneLocationAreMendedFromTheOther(t *testing.T) {
@@ -74,6 +77,52 @@ func TestAnAcceptedLossSavesWhatFormat4CannotProveBehindALostHeader(t *testing.T
 		require.Less(t, lost.To, batch.Position(47), "the block's directory shows where a batch begins in every 16 KiB")
 		require.Positive(t, lost.Saved)
 		require.EqualValues(t, lost.To-42, lost.Saved)
+	})
+}
+
+// The damage comes before any scrub has stored digests. A writer could have made up the batches behind it inside an entry.
+func TestWhatFormat4CannotProveBeforeItsFirstScrubIsNeverServedAndIsSaved(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.format4, r.entryBytes = true, 3000
+		dir := t.TempDir()
+		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		r.awaitTidy()
+		harm{".000000", func(data []byte) []byte {
+			clear(data[bytes.Index(data, r.entry(40))+r.entryBytes-10 : bytes.Index(data, r.entry(41))])
+			return data
+		}}.do(t, dir)
+		r.restartAll(func() {}) // No cache has the entries.
+
+		// Entries 40 and 41 are damaged. Those from 42 on are intact, and unproven up to the next batch that the block's directory lists.
+		const damaged, unproven, proven = 40, 42, 44
+		for p := batch.Position(damaged); p < proven; p++ {
+			served := 0
+			_ = r.Within(10*time.Second, func(t *loop.Task) error {
+				for chunk := range r.home().Gateway.Read(t, r.log(), gateway.Range{From: &p, To: new(p + 1)}) {
+					served += int(chunk.Count)
+				}
+				return nil
+			})
+			require.Zero(t, served, "position %d is served before the loss is accepted", p)
+		}
+
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.NoError(t, err)
+		require.Equal(t, []batch.Position{damaged, proven}, []batch.Position{lost.From, lost.To})
+		readable := map[batch.Position]bool{}
+		for p := range r.tail {
+			readable[p] = p < damaged || p >= proven
+		}
+		r.requireOnly(readable)
+
+		require.EqualValues(t, proven-unproven, lost.Saved)
+		file := json.NewDecoder(bytes.NewReader(r.givenUp))
+		for p := batch.Position(unproven); p < proven; p++ {
+			var saved repair.UnprovenEntry
+			require.NoError(t, file.Decode(&saved))
+			require.Equal(t, repair.UnprovenEntry{Position: p, Data: r.entry(p), Log: "log"}, saved)
+		}
+		require.False(t, file.More())
 	})
 }
 

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -9,28 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
-	"github.com/switchyard-log/switchyard/internal/meta/chain"
-	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
-
-func TestAHeaderThatFormat4LosesBeforeItsFirstScrubCostsNoIntactBatch(t *testing.T) {
-	if knownbug.Open(t, "batch-within-an-entry") {
-		return
-	}
-	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
-		r.format4, r.entryBytes = true, 3000
-		dir := t.TempDir()
-		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
-		harm{".000000", func(data []byte) []byte {
-			clear(data[bytes.Index(data, r.entry(40))+r.entryBytes-10 : bytes.Index(data, r.entry(41))])
-			return data
-		}}.do(t, dir)
-
-		lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
-		require.NoError(t, err)
-		require.EqualValues(t, 42, lost.To)
-	})
-}
 
 func TestARestoreWithNoManifestRemembersTheGarbageInAnArchiveThatItsLogHasLeft(t *testing.T) {
 	if knownbug.Open(t, "archives-leave-space") {
