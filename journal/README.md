@@ -135,7 +135,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Holding 2 TB](two-terabytes.md) | A file system that squeezes, and a repair in which every node takes part, paced by the appends |
 | [Repair](repair.md) | One kind of move, with its state in the chain and nobody in charge |
 | [Retention](retention.md) | A segment rolls early when it keeps space from being freed, and a limit counts blocks on the disk |
-| [Wrong clocks](clocks.md) | Data ages by a majority of the nodes' clocks |
+| [Wrong clocks](clocks.md) | Data ages by what monotonic clocks have measured, and dates go by a majority |
 | [The archive](archive.md) | Objects that are a function of the batches alone, so that they can be scrubbed and mirrored |
 
 | Recovery | |
@@ -287,7 +287,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`archive` goes from three copies to one file without asking](bugs/one-copy-unasked.md) | Found in a review, a risk of loss | Fixed |
 | [Another segment's part hides an intact mirror, which `accept-loss` then deletes](bugs/foreign-part-hides-mirror.md) | Found in a review, a loss | Fixed |
 | [A slow archive is called damaged, and `status` offers `accept-loss`](bugs/slow-archive-called-damaged.md) | Found in a review, bad advice and a hang | Fixed |
-| [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | Partly fixed |
+| [A damaged archive serves a batch that a writer has made up inside an entry](bugs/batch-within-an-entry.md) | Found by a tester, a wrong answer | Fixed |
 | [Another segment's bytes in an archived part stop `accept-loss`](bugs/foreign-part-stops-accept-loss.md) | Found by a tester, a hang or a loss | Fixed |
 | [A directory that is not shared becomes an archive, and `accept-loss` gives up what other nodes can read](bugs/unshared-archive.md) | STOR11, a loss | Fixed |
 | [A node that lacks an archive's mount repairs it into its own mount point](bugs/archive-mended-privately.md) | Found by a tester, leading to a loss | Fixed |
@@ -696,6 +696,8 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Some space that archiving should free never comes back](bugs/archives-leave-space.md) | Found by a tester, a leak | **Partly fixed** |
 | [A restore of a standby's cluster leaves a cursor at the source](bugs/restored-standby-leaves-cursor.md) | Found by a model testing the operator's tools, a leak | **Open** |
 | [A restore deletes the only intact copy of an archived segment](bugs/restore-deletes-last-intact-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |
+| [Clocks that are all wrong for a while trim a whole log](bugs/wrong-clocks-trim-log.md) | Found by a review by a model, a loss | Fixed |
+| [`accept-loss` gives up a whole open segment of `striped`](bugs/loss-drops-striped-segment.md) | Found by a review by a model, a loss | Fixed |
 | [One clock that is behind has archived segments deleted at once](bugs/notice-dated-by-wrong-clock.md) | Found by a model testing the core, a broken promise | Fixed |
 | [`accept-loss` gives up entries that are whole in the archive to which they were moving](bugs/loss-ignores-archived-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [`accept-loss` gives up entries that an earlier archive still has](bugs/earlier-archive-unused.md) | Found by models testing repair and the operator's tools, a loss | Fixed |

@@ -1,8 +1,8 @@
 # Wrong clocks
 
 - **Question.** Whose clock says that a segment is old enough to trim or archive?
-- **Answer.** A majority's. The nodes report their clocks with each ping, a segment is dated a second after its seal, and both ends of an age are chosen to make it shorter.
-- **Status.** It stands.
+- **Answer.** No date does. A stopwatch in the chain adds up what the nodes' monotonic clocks have measured. Dates go by a majority of the clocks, and count only for segments from before the stopwatch.
+- **Status.** The first design, below, went by a majority's dates alone. [The stopwatch](#a-wrong-majority) has replaced it for ages.
 - **Commits.** `5f0ec77`, `7a80164`.
 
 **The problem.** An age was the trimming node's clock minus the sealing node's. With a policy of seven days, one node that was 30 days
@@ -31,3 +31,27 @@ under-replicated. Garbage collection uses no clock: only a change to a chain mar
 **The checks.** The simulator restarts a minority with clocks that are two days to thirteen years out, under a policy of one day. Of 200 seeds, seed 66 caught
 `retention-by-own-clock` and `archiving-by-own-clock`, and seed 10 caught `age-from-the-sealers-clock`. A process cannot set its clock without root, so `verify` starts
 nodes with a hidden `--clock-error`. Neither moves the clock of a running process.
+
+## A wrong majority
+
+**The problem.** Machines that share a power cut, an image or a time server are wrong together. [A review](bugs/wrong-clocks-trim-log.md) booted all of them a month behind, and lost a whole log.
+
+| Option | Why not, or why |
+|---|---|
+| Let no date precede the segment's entries, or the segment before | It is kept, but is not enough. It does nothing for clocks that are ahead, or for entries that were appended while the clocks were behind |
+| Refuse a jump of the date | After a boot, a month without power and a clock that is a month ahead look alike. So time that no node saw pass cannot count |
+| Measure in memory only | Every power cut would begin all ages again, and a cluster that restarts daily would never trim a week |
+| One count of uptime for the cluster | It needs a new key and a new cluster version, and a restore would have to match it with every chain |
+| Require both a measured age and a date | One boot that was years ahead would stop retention for years, since an entry's time never falls |
+| **A stopwatch in each chain** | It is saved by the write that dates a segment, and a backup has it together with the stamps |
+
+**The rule.** A node may add to the stopwatch only the time since it first saw the present reading, and does so by compare-and-swap, so no interval counts twice. Every node measures, and a failover to one that has not restarted loses nothing.
+
+The first design rejected this because the count "would have to be written all the time". It need not be exact, only never too high. It is saved once in a quarter of the policy's age, between a minute and an hour, and only while some segment is still too young. Otherwise it is saved daily.
+So 10,000 such logs cost under three writes a second, and more in the two hours after a restart. A power cut loses its own length and what was unsaved.
+
+**Segments of 0.2.1** have only dates. To age them anew would double a busy log's space after the upgrade. So they keep the age that their dates give at the log's last date, or at the present one if that is earlier, and the stopwatch runs on from there.
+A date that precedes the segment's entries or an earlier date proves nothing, and that segment goes with the next one whose age is proven. A log that was made, written and sealed under clocks that were behind has no such evidence.
+Release 0.2.1 drops the stopwatch when it changes a chain, which only starts it again, so no cluster version is needed.
+
+**A wrong guess.** At first every restart began an archive's notice again. A test showed that one must go on after a power cut. The operator has to vouch for the cluster then anyway, so that word now lets the running notices count from their dates.

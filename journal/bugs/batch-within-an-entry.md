@@ -1,6 +1,6 @@
 # A damaged archive serves a batch that a writer has made up inside an entry
 
-Found by a tester of [the search for intact batches](archive-bit-costs-segment.md), which caused it. A wrong answer. **Partly fixed.**
+Found by a tester of [the search for intact batches](archive-bit-costs-segment.md), which caused it. A wrong answer. **Fixed.**
 
 - **How it showed.** An entry held a well-formed batch with its own segment's ID. After one bit of the real batch's header had flipped in the archive, or the part was cut short there, reads gave the made-up entry, even for an intact position before it.
   It takes a writer who knows the open segment's random ID. The tester read that from a node's disk, and found no call that shows it.
@@ -15,5 +15,5 @@ Found by a tester of [the search for intact batches](archive-bit-costs-segment.m
 - **Fix for that.** A scrub stores a digest of each batch beside an intact segment of format 4, and the search serves any batch that has its digest. It takes 8 bytes a batch.
   `TestALostHeaderInAnArchiveFromBeforeAnUpgradeCostsNoIntactBatch` in `internal/control/repair` shows it.
 - **Rejected.** A rewrite as format 5 would double an archive's space until the old objects may go. The next batch's checksum of its predecessor is a CRC, which a writer can match.
-- **No fix is possible** for damage that comes before the digests: before the segment's first scrub, or in an archive that takes no writes. In one run the headers of batches 4 and 5 are zeroed, and batch 5's last entry ends with a made-up batch 5 of the same CRC.
-  In the other, batch 4 is longer and is zeroed whole, and that batch 5 is the true one. The archives have the same bytes. `TestAHeaderThatFormat4LosesBeforeItsFirstScrubCostsNoIntactBatch` is marked.
+- **A limit remains.** No fix is possible for damage that comes before the digests: before the segment's first scrub, or in an archive that takes no writes. In one run the headers of batches 4 and 5 are zeroed, and batch 5's last entry ends with a made-up batch 5 of the same CRC.
+  In the other, batch 4 is longer and is zeroed whole, and that batch 5 is the true one. The archives have the same bytes. No answer is wrong there: `TestWhatFormat4CannotProveBeforeItsFirstScrubIsNeverServedAndIsSaved` requires that those batches are never served, and are saved.
