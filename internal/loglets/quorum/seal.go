@@ -54,7 +54,16 @@ func (q *Loglet) Committed(t *loop.Task, p loglet.Placement) (commit loglet.Offs
 		if err == nil {
 			commit = max(commit, r.Commit)
 		}
-		return q.onlySlow(m.Node, err)
+		if err = q.onlySlow(m.Node, err); err == nil {
+			return nil
+		}
+		// A commit point is proof even if the member cannot be sealed, so it is asked once more, with more patience.
+		held, again := storedMethod.Call(t, q.endpoint, m.Node, &memberRequest{Member: loglet.Member{Node: m.Node, Copy: m.Copy}}, q.writeTimeout())
+		if again != nil || held.Commit == nil {
+			return err
+		}
+		commit = max(commit, *held.Commit)
+		return nil
 	})
 	return commit, err
 }
