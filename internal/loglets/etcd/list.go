@@ -74,15 +74,6 @@ func (l *Loglet) Inspect(t *loop.Task, p loglet.Placement) (loglet.Extent, error
 	return loglet.Extent{Tail: tail, Commit: low}, cmp.Or(failure, err)
 }
 
-// Committed implements [loglet.Prover].
-func (l *Loglet) Committed(t *loop.Task, p loglet.Placement) (loglet.Offset, error) {
-	extent, err := l.Inspect(t, p)
-	if err == errNoMajority {
-		err = nil
-	}
-	return extent.Commit, err
-}
-
 var errNoMajority = errors.New("no majority of its members answers")
 
 // read is linearizable while the cluster has a majority. Without one it returns what any member
