@@ -12,8 +12,13 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// StopFence is the highest fence. A log that has it is stopped: every new append is FENCED, whatever its own fence.
+const StopFence uint64 = 1<<64 - 1
+
 // The limits of the API.
 const (
+	// MaxSourceEndpoints bounds [Source.Endpoints].
+	MaxSourceEndpoints = 8
 	// MaxBatchBytes bounds the entries of one atomic batch together, and so any one entry.
 	MaxBatchBytes = 1 << 20
 	// MaxBatchEntries bounds how many entries one atomic batch has.

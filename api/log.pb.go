@@ -1651,7 +1651,9 @@ type Source struct {
 	// The copy's first position, which was the source's trim point.
 	Start uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
 	// The copy was made to follow its source, so no copier promotes it.
-	Follows       bool `protobuf:"varint,5,opt,name=follows,proto3" json:"follows,omitempty"`
+	Follows bool `protobuf:"varint,5,opt,name=follows,proto3" json:"follows,omitempty"`
+	// Up to 8 endpoints of the source's cluster, at which 'switchyard log promote' stops it. They are kept from cluster version 4.
+	Endpoints     []string `protobuf:"bytes,6,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,6 +1721,13 @@ func (x *Source) GetFollows() bool {
 		return x.Follows
 	}
 	return false
+}
+
+func (x *Source) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
 }
 
 // A CopyState says how far a copy has got. It is a standby until it is promoted: it takes imports, and appends get FORBIDDEN.
@@ -2161,7 +2170,10 @@ type PromoteRequest struct {
 	// See Identify.
 	LogId uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// Fail with WRONG_TAIL unless the log is promoted at this position.
-	ExpectTail    *uint64 `protobuf:"varint,3,opt,name=expect_tail,json=expectTail,proto3,oneof" json:"expect_tail,omitempty"`
+	ExpectTail *uint64 `protobuf:"varint,3,opt,name=expect_tail,json=expectTail,proto3,oneof" json:"expect_tail,omitempty"`
+	// The caller has stopped the source and waited for the rest of it, or takes it for lost. Without
+	// this, a standby that follows its source fails with UNCONFIRMED, from cluster version 4.
+	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2217,6 +2229,13 @@ func (x *PromoteRequest) GetExpectTail() uint64 {
 	return 0
 }
 
+func (x *PromoteRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 type PromoteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the log's first entry of its own.
@@ -2267,7 +2286,7 @@ type ResetFenceRequest struct {
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// The generation to end, which a tail check gives. If it has ended, the call does nothing.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The fence with which the next generation starts.
+	// The fence with which the next generation starts. The highest, 2^64 - 1, stops the log: no append lands until another reset.
 	Fence uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// See Identify.
 	LogId         uint64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
@@ -3342,14 +3361,15 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\alost_to\x18\x15 \x01(\x04R\x06lostTo\x12\x1f\n" +
 	"\vignored_ids\x18\x1e \x03(\tR\n" +
 	"ignoredIds\x12,\n" +
-	"\x04copy\x18( \x01(\v2\x18.switchyard.v1.CopyStateR\x04copy\"\x80\x01\n" +
+	"\x04copy\x18( \x01(\v2\x18.switchyard.v1.CopyStateR\x04copy\"\x9e\x01\n" +
 	"\x06Source\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x10\n" +
 	"\x03log\x18\x02 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x18\n" +
-	"\afollows\x18\x05 \x01(\bR\afollows\"\xc4\x01\n" +
+	"\afollows\x18\x05 \x01(\bR\afollows\x12\x1c\n" +
+	"\tendpoints\x18\x06 \x03(\tR\tendpoints\"\xc4\x01\n" +
 	"\tCopyState\x12-\n" +
 	"\x06source\x18\x01 \x01(\v2\x15.switchyard.v1.SourceR\x06source\x12$\n" +
 	"\vpromoted_at\x18\x02 \x01(\x04H\x00R\n" +
@@ -3390,12 +3410,13 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"<\n" +
 	"\x0eImportResponse\x12*\n" +
-	"\x05error\x18\x01 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"o\n" +
+	"\x05error\x18\x01 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8d\x01\n" +
 	"\x0ePromoteRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12$\n" +
 	"\vexpect_tail\x18\x03 \x01(\x04H\x00R\n" +
-	"expectTail\x88\x01\x01B\x0e\n" +
+	"expectTail\x88\x01\x01\x12\x1c\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmedB\x0e\n" +
 	"\f_expect_tail\"2\n" +
 	"\x0fPromoteResponse\x12\x1f\n" +
 	"\vpromoted_at\x18\x01 \x01(\x04R\n" +

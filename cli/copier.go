@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -37,11 +38,45 @@ func (f *copyFlags) logAt(cluster *clientFlags, c *client.Client, name string) *
 	return log
 }
 
-// run copies with a progress bar on standard error, and prints the result.
-func (f *copyFlags) run(cmd *cobra.Command, source logcopy.Source, target logcopy.Target) error {
+// otherCluster has the flags for the end of a copy that need not be in the command's own cluster.
+type otherCluster struct {
+	endpoints []string
+	ca, token string
+}
+
+// addOtherCluster names the flags for one end. They default to the settings for the end that is called own.
+func addOtherCluster(cmd *cobra.Command, end, own string) *otherCluster {
+	o, suffix := new(otherCluster), fmt.Sprintf(" the %s's cluster; by default the %s's", end, own)
+	cmd.Flags().StringSliceVar(&o.endpoints, end+"-endpoints", nil, "`host:port` of some nodes of"+suffix)
+	cmd.Flags().StringVar(&o.ca, end+"-ca", "", "the ca.crt `file` of"+suffix)
+	cmd.Flags().StringVar(&o.token, end+"-access-token-file", "", "a `file` with an access token for"+suffix)
+	return o
+}
+
+// beside returns the settings for the other cluster, given the command's own.
+func (o *otherCluster) beside(own *clientFlags) *clientFlags {
+	there := *own
+	if o.endpoints != nil {
+		there.endpoints = o.endpoints
+	}
+	if c := &there.credentials; o.ca != "" || o.token != "" {
+		if c.ca, c.asNode = cmp.Or(o.ca, c.ca), ""; o.token != "" {
+			c.accessToken, c.accessTokenFile = "", o.token
+		}
+	}
+	return &there
+}
+
+// copier returns one that shows its progress on standard error.
+func (f *copyFlags) copier(cmd *cobra.Command, source logcopy.Source, target logcopy.Target) (*logcopy.Copier, *copyBar) {
 	bar := &copyBar{progressBar: newProgressBar(cmd.ErrOrStderr()), follow: f.follow}
 	bar.began = time.Now()
-	copier := &logcopy.Copier{Source: source, Target: target, Follow: f.follow, Timeout: f.timeout, OnProgress: bar.update, OnWarning: bar.warn}
+	return &logcopy.Copier{Source: source, Target: target, Follow: f.follow, Timeout: f.timeout, OnProgress: bar.update, OnWarning: bar.warn}, bar
+}
+
+// run copies, and prints the result.
+func (f *copyFlags) run(cmd *cobra.Command, source logcopy.Source, target logcopy.Target) error {
+	copier, bar := f.copier(cmd, source, target)
 	if cmd.Flags().Changed("before") {
 		copier.Before = &f.before
 	}
@@ -85,6 +120,9 @@ type copyBar struct {
 func (b *copyBar) update(p logcopy.Progress) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if p.Bytes < b.shown.Bytes { // Another pass has begun.
+		b.shown = logcopy.Progress{}
+	}
 	elapsed, left := time.Since(b.began), p.Goal-p.Tail
 	if !b.terminal && (p.Entries == b.shown.Entries || elapsed-b.shownAt < copyLineEvery) {
 		return

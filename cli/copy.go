@@ -1,10 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/spf13/cobra"
+
+	"github.com/switchyard-log/switchyard/api"
 )
 
 func newLogCopyCommand() *cobra.Command {
@@ -30,23 +31,14 @@ The copier needs to read SOURCE, and admin on TARGET.`,
 	cmd.Flags().BoolVar(&flags.follow, "follow", false, "keep TARGET as a standby, until it is promoted or this command is interrupted")
 	cmd.MarkFlagsMutuallyExclusive("follow", "before")
 	cmd.MarkFlagsMutuallyExclusive("follow", "until")
-	endpoints := cmd.Flags().StringSlice("target-endpoints", nil, "`host:port` of some nodes of the target's cluster; by default the source's")
-	ca := cmd.Flags().String("target-ca", "", "the ca.crt `file` of the target's cluster; by default the source's")
-	token := cmd.Flags().String("target-access-token-file", "", "a `file` with an access token for the target's cluster; by default the source's")
+	other := addOtherCluster(cmd, "target", "source")
 	layout := addLayoutFlags(cmd, "protocol")
 	confirm := addConfirmation(cmd, "accept the risk of --replicas 1")
 	flags.clientFlags = addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		there := *flags.clientFlags
-		if cmd.Flags().Changed("target-endpoints") {
-			there.endpoints = *endpoints
-		} else if args[0] == args[1] {
+		there := other.beside(flags.clientFlags)
+		if other.endpoints == nil && args[0] == args[1] {
 			return withHelpHint(cmd, errors.New("a log cannot be copied onto itself: give another TARGET, or --target-endpoints"))
-		}
-		if c := &there.credentials; *ca != "" || *token != "" {
-			if c.ca, c.asNode = cmp.Or(*ca, c.ca), ""; *token != "" {
-				c.accessToken, c.accessTokenFile = "", *token
-			}
 		}
 		from, err := flags.dial()
 		if err != nil {
@@ -58,9 +50,12 @@ The copier needs to read SOURCE, and admin on TARGET.`,
 			return err
 		}
 		defer to.Close()
-		target := flags.logAt(&there, to, args[1])
+		source, target := flags.logAt(flags.clientFlags, from, args[0]), flags.logAt(there, to, args[1])
 		target.Layout, target.Options = layout, confirm.options()
-		return flags.run(cmd, flags.logAt(flags.clientFlags, from, args[0]), target)
+		if flags.follow && other.endpoints != nil {
+			source.Endpoints = flags.endpoints[:min(len(flags.endpoints), api.MaxSourceEndpoints)]
+		}
+		return flags.run(cmd, source, target)
 	}
 	return cmd
 }

@@ -146,6 +146,9 @@ func (d *description) print(w io.Writer, chain *api.GetChainResponse) {
 	} else {
 		row(w, "entries:", fmt.Sprintf("%d, from position %d to before %d", *d.Entries, d.TrimPoint, *d.Tail))
 		row(w, "fence:", fmt.Sprintf("%d, in generation %d", *d.Fence, *d.Generation))
+		if *d.Fence == api.StopFence {
+			row(w, "stopped:", "the log takes no appends until 'switchyard log reset-fence'")
+		}
 	}
 	if d.copied != nil {
 		row(w, "source:", describeCopy(d.copied, *d.Tail))

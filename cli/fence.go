@@ -19,7 +19,9 @@ func newLogResetFenceCommand() *cobra.Command {
 Every writer of an earlier generation is shut out, however high its fence. A leader
 goes on by taking over again, with the generation that a tail check now gives.
 
-Appends that name neither a fence nor a generation land again while the fence is 0.`,
+Appends that name neither a fence nor a generation land again while the fence is 0.
+So this also lets a stopped log go on. If a standby has been promoted in its place, the
+two logs then differ from there on.`,
 		Example: "  switchyard log reset-fence ledger --yes",
 		Args:    takes("LOG"),
 	}

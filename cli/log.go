@@ -16,7 +16,7 @@ import (
 
 func newLogCommand() *cobra.Command {
 	return newGroup("log", "Create, list, describe, configure, copy and delete logs",
-		newLogCreateCommand(), newLogListCommand(), newLogDescribeCommand(), newLogPolicyCommand(), newLogResetFenceCommand(),
+		newLogCreateCommand(), newLogListCommand(), newLogDescribeCommand(), newLogPolicyCommand(), newLogResetFenceCommand(), newLogStopCommand(),
 		newLogCopyCommand(), newLogPromoteCommand(), newLogBackupCommand(), newLogRestoreCommand(),
 		newLogDeleteCommand(), newAcceptLossCommand(), newConfirmLogCommand())
 }

@@ -2,58 +2,131 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/logcopy"
 )
 
 func newLogPromoteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "promote LOG",
-		Short: "Let a standby take appends",
-		Long: `End a standby's following for good, and let it take appends at its next position.
-Without --yes the command only says how much may be missing, and fails.
+		Short: "Stop a standby's source, and let the standby take appends",
+		Long: `Stop a standby's source, copy the rest of it, and let the standby take appends at its
+next position. That takes admin on both logs. If the command is cut short, run it again.
+Without --yes the command only says what it would do, and fails.
 
-A promotion cannot stop the source. If that still runs, stop its writers first, and
-wait until both logs have the same tail. The promoted log begins a new generation of
-the fence, and the source's writers and keys are EXPIRED in it.`,
-		Example: `  switchyard log promote orders
-  switchyard log promote orders --yes`,
+The source then refuses every append with FENCED, until 'switchyard log reset-fence'.
+The promoted log begins a new generation of the fence, and the source's writers and keys
+are EXPIRED in it.
+
+With --source-lost the source is left alone. Whatever had not been copied is missing,
+and a source that still runs goes on as another log.`,
+		Example: `  switchyard log promote orders --yes
+  switchyard log promote orders --yes --source-ca east/ca.crt --source-access-token-file east/token
+  switchyard log promote orders --yes --source-lost`,
 		Args: takes("LOG"),
 	}
 	confirm := addConfirmation(cmd, "do it")
-	flags := addLogFlags(cmd)
+	lost := cmd.Flags().Bool("source-lost", false, "promote without stopping the source, and without whatever had not been copied")
+	source := addOtherCluster(cmd, "source", "standby")
+	cmd.Flags().Lookup("source-endpoints").Usage = "`host:port` of some nodes of the source's cluster; by default those with which the standby was made"
+	flags := &copyFlags{clientFlags: addLogFlags(cmd)}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
-			now, err := c.Log(args[0]).Bounds(ctx)
-			switch {
-			case err != nil:
+		c, err := flags.dial()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		var now *api.TailResponse
+		err = flags.bounded(cmd, func(ctx context.Context) (err error) {
+			now, err = c.Log(args[0]).Bounds(ctx)
+			return err
+		})
+		if err != nil {
+			return err
+		} else if now.Copy == nil {
+			return fmt.Errorf("log %q is no standby; 'switchyard log copy --follow' makes one", args[0])
+		}
+
+		// An unfinished fork or restore has a source that is meant to go on.
+		copied, stops := now.Copy, now.Copy.PromotedAt == nil && now.Copy.Source.Follows && !*lost
+		at, missing, warning := copied.GetPromotedAt(), uint64(0), ""
+		switch {
+		case copied.PromotedAt != nil:
+			warning = "it had been promoted already, so this command has left its source alone"
+		case stops && !confirm.yes:
+			return fmt.Errorf("this stops log %q in cluster %s, copies the rest of it, and lets log %q take appends; to do it, add --yes. If that source is lost, add --source-lost too: %s",
+				copied.Source.Log, copied.Source.ClusterId, args[0], shortfall(copied, now.Tail))
+		case !confirm.yes:
+			return fmt.Errorf("log %q would take appends from position %d, and follow its source no more: %s; to do it, add --yes",
+				args[0], now.Tail, promotionWarning(copied, now.Tail))
+		case stops:
+			at, err = flags.switchOver(cmd, source, flags.logAt(flags.clientFlags, c, args[0]), now)
+		default:
+			err = flags.bounded(cmd, func(ctx context.Context) (err error) {
+				at, err = c.Log(args[0]).Only(now.LogId).Promote(ctx, nil, client.Confirmed)
 				return err
-			case now.Copy == nil:
-				return fmt.Errorf("log %q is no standby; 'switchyard log copy --follow' makes one", args[0])
-			case now.Copy.PromotedAt == nil && !confirm.yes:
-				return fmt.Errorf("log %q would take appends from position %d, and follow its source no more: %s; to do it, add --yes",
-					args[0], now.Tail, promotionWarning(now.Copy, now.Tail))
+			})
+			warning = promotionWarning(copied, at)
+		}
+		if err != nil {
+			return err
+		} else if !stops {
+			missing = behind(copied, at)
+		}
+		result := map[string]any{"promoted": args[0], "promoted_at": at, "stopped_source": stops, "missing_at_least": missing, "warning": warning}
+		return flags.print(cmd, result, func(w io.Writer) {
+			if fmt.Fprintf(w, "%s takes appends from position %d\n", args[0], at); stops {
+				fmt.Fprintf(w, "its source, %q, is stopped there, and nothing is missing\n", copied.Source.Log)
+			} else {
+				fmt.Fprintln(w, warning)
 			}
-			at, err := c.Log(args[0]).Only(now.LogId).Promote(ctx, nil)
-			if err != nil {
-				return err
-			}
-			warning := promotionWarning(now.Copy, at)
-			result := map[string]any{"promoted": args[0], "promoted_at": at, "missing_at_least": behind(now.Copy, at), "warning": warning}
-			return flags.print(cmd, result, func(w io.Writer) { fmt.Fprintf(w, "%s takes appends from position %d\n%s\n", args[0], at, warning) })
 		})
 	}
 	return cmd
 }
 
+// switchOver finds a standby's source, and runs [logcopy.Copier.SwitchOver]. Its errors say in which state the source is.
+func (f *copyFlags) switchOver(cmd *cobra.Command, other *otherCluster, standby *logcopy.Log, now *api.TailResponse) (uint64, error) {
+	there, of := other.beside(f.clientFlags), now.Copy.Source
+	if other.endpoints == nil && len(of.Endpoints) > 0 && of.ClusterId != now.ClusterId {
+		// Whoever made the standby chose those endpoints, so they are not shown this cluster's credentials.
+		if secure, err := f.credentials.options(); err != nil || len(secure) > 0 && other.token == "" {
+			return 0, errors.Join(err, fmt.Errorf("the source is in another cluster, at %s: give its --source-ca and --source-access-token-file, or --source-lost",
+				strings.Join(of.Endpoints, ",")))
+		}
+		there.endpoints = of.Endpoints
+	}
+	c, err := there.dial()
+	if err != nil {
+		return 0, err
+	}
+	defer c.Close()
+	copier, bar := f.copier(cmd, f.logAt(there, c, of.Log), standby)
+	at, mayBeStopped, err := copier.SwitchOver(cmd.Context())
+	if bar.clear(); err == nil {
+		return at, nil
+	} else if cmd.Context().Err() != nil {
+		err = errInterrupted
+	}
+	if mayBeStopped {
+		return 0, fmt.Errorf("%w; the source may be stopped: run this command again to finish, or to call it off, "+
+			"delete the standby and run 'switchyard log reset-fence %s' at the source", err, of.Log)
+	}
+	return 0, fmt.Errorf("%w; this run has stopped and promoted nothing: check --source-endpoints, --source-ca and --source-access-token-file, "+
+		"or if the source is lost or you have stopped its writers, add --source-lost", err)
+}
+
 func promotionWarning(c *api.CopyState, tail uint64) string {
-	return fmt.Sprintf("%s; a promotion cannot stop the source, %q, which may still take appends", shortfall(c, tail), c.Source.Log)
+	return fmt.Sprintf("%s; the source, %q, is left alone, and may still take appends", shortfall(c, tail), c.Source.Log)
 }
 
 func behind(c *api.CopyState, tail uint64) uint64 { return max(c.Report.Tail, tail) - tail }

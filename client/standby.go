@@ -32,9 +32,12 @@ func (c *Client) CreateStandby(ctx context.Context, name string, source *api.Sou
 
 // Promote ends a standby's imports for good, lets it take appends, and returns the position of its first. It is no
 // error if the log has been promoted already. Unless expectTail is nil, it fails with [ErrWrongTail] at any other position.
-func (l *Log) Promote(ctx context.Context, expectTail *uint64) (uint64, error) {
+//
+// Promote does not reach the source, so a standby that follows one needs [Confirmed]. Unless the
+// source is lost, first call [Log.Stop] there, wait until the standby has that tail, and expect it.
+func (l *Log) Promote(ctx context.Context, expectTail *uint64, options ...ChangeOption) (uint64, error) {
 	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, _ *api.Attempt) (*api.PromoteResponse, error) {
-		return api.NewLogClient(to).Promote(ctx, &api.PromoteRequest{Log: l.name, LogId: id, ExpectTail: expectTail})
+		return api.NewLogClient(to).Promote(ctx, &api.PromoteRequest{Log: l.name, LogId: id, ExpectTail: expectTail, Confirmed: confirmed(options)})
 	})
 	return response.GetPromotedAt(), err
 }

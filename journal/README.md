@@ -566,6 +566,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [With one node down, a node with a wrong clock takes expired access tokens and refuses valid ones](bugs/tokens-judged-by-wrong-clock.md) | Found by a model testing the core, access | Fixed |
 | [A restore of a half-upgraded cluster splits it](bugs/mixed-builds-split-restore.md) | Found by a model testing the operator's tools, a stall | **Partly fixed** |
 | [A replaced machine that still runs makes a second majority](bugs/replaced-machine-still-runs.md) | Found by a model testing the core, a loss | Fixed |
+| [A promotion leaves its source writable](bugs/promotion-leaves-source-writable.md) | Found by a model reviewing the limits, a loss | Fixed |
 | [The replacement of a hung node does not join](bugs/frozen-machine-keeps-links.md) | Found by a model testing the core, a stall | Fixed |
 | [A sequencer whose link has loss and jitter holds appends up for over 10 s](bugs/lossy-link-keeps-log.md) | Found by a model testing the core, a stall | Fixed |
 | [The balancer moves no copy while appends exceed 32 MiB a second](bugs/busy-cluster-stays-uneven.md) | Found by a benchmark, uneven disks | Fixed |

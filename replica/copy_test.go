@@ -53,7 +53,7 @@ func TestEachCopyIsServedOnlyOnceItIsPromotedAndForked(t *testing.T) {
 		require.ErrorIs(t, err, replica.ErrStandby)
 		require.ErrorContains(t, replica.Fork(db.ctx, db.config.Log), "neither a fork")
 
-		_, err = db.config.Log.Promote(db.ctx, nil)
+		_, err = db.config.Log.Promote(db.ctx, nil, client.Confirmed)
 		require.NoError(t, err)
 		_, err = replica.Submit(db.ctx, db.config.Log, []byte("an entry of the log's own"))
 		require.NoError(t, err)

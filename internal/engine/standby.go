@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"strings"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -13,7 +15,7 @@ import (
 // MaxCopied bounds the positions, generations and epochs that a copier gives, so that no log can count far enough to wrap around.
 const MaxCopied = 1 << 62
 
-const maxClusterID = 128
+const maxClusterID, maxEndpointBytes = 128, 256 * api.MaxSourceEndpoints
 
 // CreateStandby is [Engine.CreateLog] for a log that takes only imports from a source until it is promoted.
 func (e *Engine) CreateStandby(t *loop.Task, name string, request chain.SwapRequest, source *chain.Source) error {
@@ -21,11 +23,16 @@ func (e *Engine) CreateStandby(t *loop.Task, name string, request chain.SwapRequ
 		return err
 	} else if source.ID == 0 || source.Start > MaxCopied || len(source.Cluster) > maxClusterID {
 		return api.Errorf(api.Error_INVALID, "a source needs the log_id, cluster_id and trim point that a tail check of it gives")
+	} else if len(source.Endpoints) > maxEndpointBytes || strings.Count(source.Endpoints, ",") >= api.MaxSourceEndpoints {
+		return api.Errorf(api.Error_INVALID, "a source has at most %d endpoints, in %d bytes", api.MaxSourceEndpoints, maxEndpointBytes)
 	}
 	if err := e.Store.Sync(t); err != nil {
 		return err
 	} else if e.Store.ClusterVersion() < version.V2 {
 		return api.Errorf(api.Error_INVALID, "a copy of a log needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", version.V2)
+	}
+	if e.Store.ClusterVersion() < version.V4 {
+		source.Endpoints = ""
 	}
 	request.Source, request.Marked = source, e.Store.ClusterVersion() >= version.V3
 	return e.CreateLog(t, name, request)
@@ -93,6 +100,21 @@ func (l Log) finishGap(t *loop.Task) (batch.Position, error) {
 			return 0, err
 		}
 	}
+}
+
+// CheckUnconfirmedPromotion refuses to promote a standby whose source may still take appends. No node can reach
+// the source, so the caller must stop it, or take it for lost. A fork's source is meant to go on.
+func (l Log) CheckUnconfirmedPromotion(t *loop.Task) error {
+	if err := l.RequireCopy(); err != nil || !l.Chain().Open().Source.Follows {
+		return err
+	} else if err := l.engine.Store.Sync(t); err != nil || l.engine.Store.ClusterVersion() < version.V4 { // Clients of 0.2.1 work until then.
+		return err
+	}
+	if tail, err := l.engine.Gateway.Tail(t, l.log); err != nil || tail.Copy != nil && tail.Copy.Promoted {
+		return err
+	}
+	return api.Errorf(api.Error_UNCONFIRMED, "the source of log %q may still take appends, at the same positions: "+
+		"use this release's 'switchyard log promote', or stop the source, wait for the rest of it, and confirm the call", l.Name())
 }
 
 // Promote lets a standby take appends, and returns the position of its first. It is no error if the log has been promoted already.

@@ -25,6 +25,8 @@ type Log struct {
 	Name   string
 	// Where says in errors which cluster that is.
 	Where string
+	// Endpoints, in a source, are recorded in a new standby, whose promotion stops the source there.
+	Endpoints []string
 	// Patience, unless it is zero, is how long the cluster may keep the copying waiting.
 	Patience time.Duration
 	// Layout and Options are for a target that has to be made.
@@ -92,7 +94,7 @@ func (l *Log) look(ctx context.Context) (*api.Source, *api.SourceReport, error) 
 	if c := b.Copy; c != nil && c.PromotedAt == nil { // The writers are at this standby's own source.
 		report.Generation, report.Epoch, report.CompleteUntil = max(b.Generation, c.Report.Generation), max(b.Epoch, c.Report.Epoch), c.Report.CompleteUntil
 	}
-	return &api.Source{ClusterId: b.ClusterId, Log: l.Name, LogId: b.LogId, Start: b.TrimPoint}, report, nil
+	return &api.Source{ClusterId: b.ClusterId, Log: l.Name, LogId: b.LogId, Start: b.TrimPoint, Endpoints: l.Endpoints}, report, nil
 }
 
 func (l *Log) reaches(uint64) error { return nil }

@@ -214,7 +214,7 @@ func TestWhatClientsSeeOfAStandbyAndABackupUnderFaults(t *testing.T) {
 
 	// The promotion races the copiers, and the death of the sequencer that orders it.
 	clients.Go(west.Node(openSegment(t, standby).Sequencer).Kill)
-	promotedAt := must(standby.Promote(bounded(t), nil))(t)
+	promotedAt := must(standby.Promote(bounded(t), nil, client.Confirmed))(t)
 	awaitCopied(t, standby, promotedAt+10)
 	require.Zero(t, copiers[0].wait(), "%s", &copiers[0].stderr)
 	stop()

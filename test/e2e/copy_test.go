@@ -144,8 +144,8 @@ func TestAStandbyStaysAPrefixThroughFaultsUntilItIsPromoted(t *testing.T) {
 	east.Node(openSegment(t, log).Sequencer).Kill()
 	catchUp()
 
-	require.Contains(t, west.command(t).fails("log", "promote", "orders"), "cannot stop the source")
-	at := int(west.command(t).json("log", "promote", "orders", "--yes")["promoted_at"].(float64))
+	require.Contains(t, west.command(t).fails("log", "promote", "orders", "--source-lost"), "may still take appends")
+	at := int(west.command(t).json("log", "promote", "orders", "--yes", "--source-lost")["promoted_at"].(float64))
 	require.Zero(t, second.wait(), second.stderr.String())
 	third.wait() // It may have started only after the promotion.
 	requireAppend(t, standby, "own", at)

@@ -68,7 +68,7 @@ func TestADatabaseMovesToItsStandbyAndGoesBackBeforeABadWrite(t *testing.T) {
 		require.Zero(t, db.interrupt())
 	}
 	require.Contains(t, there.fails("db", "fork", "config", "--from-snapshots", snapshots, "--snapshots", newURL()), "promoted")
-	there.ok("log", "promote", "config", "--yes")
+	there.ok("log", "promote", "config", "--yes", "--source-lost")
 	require.Contains(t, there.fails("db", "fork", "config"), "needs a snapshot")
 	require.Contains(t, there.fails("db", "fork", "config", "--from-snapshots", snapshots, "--snapshots", snapshots), "a store of its own")
 	goOn("config", "bad")

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/replica"
 )
@@ -27,7 +28,7 @@ func TestADatabaseServesACopyOnlyOnceItIsForkedThere(t *testing.T) {
 	require.Zero(t, copier.interrupt())
 	require.Contains(t, refusal("standby"), "cannot run on a standby")
 
-	must(standby.Promote(bounded(t), nil))(t)
+	must(standby.Promote(bounded(t), nil, client.Confirmed))(t)
 	require.Contains(t, refusal("standby"), "'switchyard db fork standby'")
 
 	// An earlier release would have served the copy, and taken this put.

@@ -21,7 +21,7 @@ func TestADeletedStandbysCopierLeavesTheNextStandbysCursor(t *testing.T) {
 	}
 	frozen := follow()
 	require.NoError(t, frozen.cmd.Process.Signal(syscall.SIGSTOP))
-	run.ok("log", "promote", "spare", "--yes")
+	run.ok("log", "promote", "spare", "--yes", "--source-lost")
 	require.Contains(t, run.fails("log", "copy", "orders", "spare", "--follow"), "history of its own")
 	require.Empty(t, log.cursors(), "a copier that sees the promotion removes the cursor")
 	run.ok("log", "delete", "spare", "--yes")

@@ -30,6 +30,9 @@ func (a Answer) Err() *api.Error {
 	case api.Error_WRONG_TAIL:
 		return fail("the tail was %d, not the one expected", a.Value)
 	case api.Error_FENCED:
+		if a.Value == api.StopFence {
+			return fail("the log is stopped, by the highest fence, as when its standby has been promoted: append to that one, or let this one go on with 'switchyard log reset-fence'")
+		}
 		return fail("the fence is now %d: another writer has raised it, a deleted log of this name had come that far, or a reset or an accepted loss has begun a later generation", a.Value)
 	case api.Error_FORBIDDEN:
 		if a == refusedByStandby {

@@ -176,7 +176,7 @@ func (s *State) judge(r *batch.Record, inherited Inherited) batch.Verdict {
 		return batch.Fenced
 	case r.EndsGeneration:
 		return batch.Landed
-	case r.Fence < s.Fence, inherited.shutsOut(s, r.Fence):
+	case r.Fence < s.Fence, s.Fence == api.StopFence, inherited.shutsOut(s, r.Fence):
 		return batch.Fenced
 	case r.Fence > s.Fence && r.MayNotRaise:
 		return batch.Forbidden

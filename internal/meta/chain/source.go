@@ -11,6 +11,8 @@ type Source struct {
 	Start batch.Position `json:"start,omitempty"`
 	// Follows tells copiers to leave the promotion to an operator.
 	Follows bool `json:"follows,omitempty"`
+	// Endpoints lead to the source's cluster, and are separated by commas. They need cluster version 4.
+	Endpoints string `json:"endpoints,omitempty"`
 	// Left is where the log left its source, if it had when the segment began. It outlives a lost checkpoint.
 	Left *batch.Position `json:"left,omitempty"`
 	// When the segment began, the copied entries ended at CopiedTo, and the last was from the source's segment with the ID

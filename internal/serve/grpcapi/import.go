@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -183,6 +184,9 @@ func importRecords(req *api.ImportRequest) (records []batch.Record, end uint64, 
 func (s *Server) Promote(ctx context.Context, req *api.PromoteRequest) (*api.PromoteResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.PromoteResponse, error) {
 		log, err := s.findPinned(t, ref(req))
+		if err == nil && !req.Confirmed {
+			err = log.CheckUnconfirmedPromotion(t)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -192,7 +196,7 @@ func (s *Server) Promote(ctx context.Context, req *api.PromoteRequest) (*api.Pro
 }
 
 func sourceOf(s *api.Source) *chain.Source {
-	return &chain.Source{Cluster: s.ClusterId, Log: s.Log, ID: s.LogId, Start: batch.Position(s.Start), Follows: s.Follows}
+	return &chain.Source{Cluster: s.ClusterId, Log: s.Log, ID: s.LogId, Start: batch.Position(s.Start), Follows: s.Follows, Endpoints: strings.Join(s.Endpoints, ",")}
 }
 
 // copyState is the part of a tail check's answer that only a copy has.
@@ -205,6 +209,9 @@ func copyState(s *chain.Source, tail *sequencer.Tail) *api.CopyState {
 		Source:    &api.Source{ClusterId: s.Cluster, Log: s.Log, LogId: s.ID, Start: uint64(s.Start), Follows: s.Follows},
 		SegmentId: c.Segment,
 		Report:    &api.SourceReport{Tail: uint64(c.Source.Tail), Generation: c.Source.Generation, Epoch: c.Source.Epoch},
+	}
+	if s.Endpoints != "" {
+		state.Source.Endpoints = strings.Split(s.Endpoints, ",")
 	}
 	if complete := max(c.Source.Complete, c.Time); complete > 0 {
 		state.Report.CompleteUntil = timestamppb.New(complete.UTC())

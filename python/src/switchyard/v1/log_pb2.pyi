@@ -833,6 +833,7 @@ class Source(_message.Message):
     LOG_ID_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     FOLLOWS_FIELD_NUMBER: _builtins.int
+    ENDPOINTS_FIELD_NUMBER: _builtins.int
     cluster_id: _builtins.str
     log: _builtins.str
     log_id: _builtins.int
@@ -840,6 +841,10 @@ class Source(_message.Message):
     """The copy's first position, which was the source's trim point."""
     follows: _builtins.bool
     """The copy was made to follow its source, so no copier promotes it."""
+    @_builtins.property
+    def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Up to 8 endpoints of the source's cluster, at which 'switchyard log promote' stops it. They are kept from cluster version 4."""
+
     def __init__(
         self,
         *,
@@ -848,10 +853,11 @@ class Source(_message.Message):
         log_id: _builtins.int = ...,
         start: _builtins.int = ...,
         follows: _builtins.bool = ...,
+        endpoints: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "follows", b"follows", "log", b"log", "log_id", b"log_id", "start", b"start"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "endpoints", b"endpoints", "follows", b"follows", "log", b"log", "log_id", b"log_id", "start", b"start"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1071,21 +1077,27 @@ class PromoteRequest(_message.Message):
     LOG_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
     EXPECT_TAIL_FIELD_NUMBER: _builtins.int
+    CONFIRMED_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     log_id: _builtins.int
     """See Identify."""
     expect_tail: _builtins.int
     """Fail with WRONG_TAIL unless the log is promoted at this position."""
+    confirmed: _builtins.bool
+    """The caller has stopped the source and waited for the rest of it, or takes it for lost. Without
+    this, a standby that follows its source fails with UNCONFIRMED, from cluster version 4.
+    """
     def __init__(
         self,
         *,
         log: _builtins.str = ...,
         log_id: _builtins.int = ...,
         expect_tail: _builtins.int | None = ...,
+        confirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "expect_tail", b"expect_tail"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "expect_tail", b"expect_tail", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "confirmed", b"confirmed", "expect_tail", b"expect_tail", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__expect_tail: _TypeAlias = _typing.Literal["expect_tail"]  # noqa: Y015
     _WhichOneofArgType__expect_tail: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail"]  # noqa: Y015
@@ -1125,7 +1137,7 @@ class ResetFenceRequest(_message.Message):
     generation: _builtins.int
     """The generation to end, which a tail check gives. If it has ended, the call does nothing."""
     fence: _builtins.int
-    """The fence with which the next generation starts."""
+    """The fence with which the next generation starts. The highest, 2^64 - 1, stops the log: no append lands until another reset."""
     log_id: _builtins.int
     """See Identify."""
     def __init__(

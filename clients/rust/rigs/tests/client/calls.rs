@@ -55,7 +55,7 @@ async fn a_log_is_made_read_trimmed_and_deleted() {
     let named = |name, sequence| log.writer_with(WriterOptions::default().named(name, sequence));
     assert_eq!(failure(named("", 0).append("x").await), Invalid);
     assert_eq!(failure(named("ahead", 5).append("x").await), OutOfSequence { next: 0 });
-    assert_eq!(log.append(Batch::default().fence(u64::MAX, 0)).await, Ok(4));
+    assert_eq!(log.append(Batch::default().fence(u64::MAX - 1, 0)).await, Ok(4));
     assert_eq!(failure(log.lead("too high").await), Invalid);
     assert_eq!(log.reset_fence(0, 0).await, Ok(1));
     assert_eq!(log.lead("me").await.unwrap().generation, 1);
