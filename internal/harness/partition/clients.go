@@ -11,6 +11,9 @@ import (
 // ClientLinks lets a process cut its own clients off from a node that the other nodes still reach.
 // A cut is silent, like a [Network]'s. The zero value has no cuts.
 type ClientLinks struct {
+	// Connect, if set, makes the connections in place of TCP.
+	Connect func(ctx context.Context, endpoint string) (net.Conn, error)
+
 	mu   sync.Mutex
 	cuts map[*clientCut]bool
 }
@@ -40,7 +43,11 @@ func (l *ClientLinks) Cut(endpoint string, onlyAnswers bool) (heal func()) {
 
 // Dial makes a connection that the cuts apply to.
 func (l *ClientLinks) Dial(ctx context.Context, endpoint string) (net.Conn, error) {
-	conn, err := dial.TCP(ctx, endpoint)
+	connect := l.Connect
+	if connect == nil {
+		connect = dial.TCP
+	}
+	conn, err := connect(ctx, endpoint)
 	if err != nil {
 		return nil, err
 	}
