@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 )
 
 func TestUnreadAnswersHaveAShareOfTheMemoryAndGiveItBack(t *testing.T) {
@@ -65,22 +66,23 @@ func TestUnreadAnswersHaveAShareOfTheMemoryAndGiveItBack(t *testing.T) {
 }
 
 func TestATransactionCannotReadTheDatabaseThousandsOfTimes(t *testing.T) {
-	t.Parallel()
-	ctx, c := testContext(t), connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout}))
-	kv := pb.NewKVClient(c.ActiveConnection())
-	for _, key := range []string{"a", "b"} {
-		must(kv.Put(ctx, &pb.PutRequest{Key: []byte(key), Value: make([]byte, 1<<20)}))(t)
-	}
-	reads := func(n int, req *pb.RangeRequest) []*pb.RequestOp {
-		return slices.Repeat([]*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: req}}}, n)
-	}
-	_, err := kv.Txn(ctx, &pb.TxnRequest{Success: reads(128, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("c")})})
-	require.ErrorContains(t, err, "its answer is left out")
-	must(kv.Txn(ctx, &pb.TxnRequest{Success: reads(128, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("c"), KeysOnly: true})}))(t)
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, c := testContext(t), connect(t, serve(t, newLog(t, bubbletest.Start(t).Client()), configdb.Config{LogTimeout: testTimeout}))
+		kv := pb.NewKVClient(c.ActiveConnection())
+		for _, key := range []string{"a", "b"} {
+			must(kv.Put(ctx, &pb.PutRequest{Key: []byte(key), Value: make([]byte, 1<<20)}))(t)
+		}
+		reads := func(n int, req *pb.RangeRequest) []*pb.RequestOp {
+			return slices.Repeat([]*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: req}}}, n)
+		}
+		_, err := kv.Txn(ctx, &pb.TxnRequest{Success: reads(128, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("c")})})
+		require.ErrorContains(t, err, "its answer is left out")
+		must(kv.Txn(ctx, &pb.TxnRequest{Success: reads(128, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("c"), KeysOnly: true})}))(t)
 
-	nested := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: reads(20, &pb.RangeRequest{Key: []byte("a")})}}}
-	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("last")}}}
-	_, err = kv.Txn(ctx, &pb.TxnRequest{Success: append(slices.Repeat([]*pb.RequestOp{nested}, 20), put)})
-	require.ErrorContains(t, err, "its answer is left out")
-	require.Len(t, must(c.Get(ctx, "last"))(t).Kvs, 1, "the write, which every other replica has made")
+		nested := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: reads(20, &pb.RangeRequest{Key: []byte("a")})}}}
+		put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("last")}}}
+		_, err = kv.Txn(ctx, &pb.TxnRequest{Success: append(slices.Repeat([]*pb.RequestOp{nested}, 20), put)})
+		require.ErrorContains(t, err, "its answer is left out")
+		require.Len(t, must(c.Get(ctx, "last"))(t).Kvs, 1, "the write, which every other replica has made")
+	})
 }

@@ -14,66 +14,72 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
 // The replay runs the first attempt, since the put that made it void is left out.
 func TestASkipOfWhatMadeAnAttemptVoidAppliesItsTransactionOnce(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	revision := must(f.quick.Put(testContext(t), "other", ""))(t).Header.Revision
-	land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("shift0"), "<", revision+5)})
-	skip := shiftLater(t, f.log, f.quick, shifts["down"])
-	require.NoError(t, land())
-	require.Contains(t, contents(t, f.quick), "delayed=, version 1")
-	f.requireUnchangedBy(skip)
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		revision := must(f.quick.Put(testContext(t), "other", ""))(t).Header.Revision
+		land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("shift0"), "<", revision+5)})
+		skip := shiftLater(t, f.log, f.quick, shifts["down"])
+		require.NoError(t, land())
+		require.Contains(t, contents(t, f.quick), "delayed=, version 1")
+		f.requireUnchangedBy(skip)
+	})
 }
 
 func TestASkipUndoesNoTransactionThatReadARevisionYetToCome(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	skip := shiftLater(t, f.log, f.quick, shifts["down"])
-	revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
-	land := f.txn(nil, clientv3.OpGet("key", clientv3.WithRev(revision+1)))
-	must(f.quick.Put(testContext(t), "key", "second"))(t)
-	require.NoError(t, land())
-	f.requireUnchangedBy(skip)
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		skip := shiftLater(t, f.log, f.quick, shifts["down"])
+		revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
+		land := f.txn(nil, clientv3.OpGet("key", clientv3.WithRev(revision+1)))
+		must(f.quick.Put(testContext(t), "key", "second"))(t)
+		require.NoError(t, land())
+		f.requireUnchangedBy(skip)
+	})
 }
 
 func TestASkipBehindACompactionRevivesNoTransactionThatWasOnItsWay(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
-	land := f.txn(nil, clientv3.OpGet("key", clientv3.WithRev(revision)))
-	must(f.quick.Compact(testContext(t), must(f.quick.Put(testContext(t), "key", "second"))(t).Header.Revision))(t)
-	skip := shiftLater(t, f.log, f.quick, shifts["down"])
-	require.ErrorIs(t, land(), rpctypes.ErrCompacted)
-	f.requireUnchangedBy(skip)
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
+		land := f.txn(nil, clientv3.OpGet("key", clientv3.WithRev(revision)))
+		must(f.quick.Compact(testContext(t), must(f.quick.Put(testContext(t), "key", "second"))(t).Header.Revision))(t)
+		skip := shiftLater(t, f.log, f.quick, shifts["down"])
+		require.ErrorIs(t, land(), rpctypes.ErrCompacted)
+		f.requireUnchangedBy(skip)
+	})
 }
 
 // In the replay the revisions are higher, so the compaction that failed would not.
 func TestASkipUndoesNoTransactionWhoseReadWasSparedByCompactions(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	skip := shiftLater(t, f.log, f.quick, shifts["up"])
-	revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
-	land := f.txn(nil, clientv3.OpGet("key", clientv3.WithRev(revision)))
-	must(f.quick.Compact(testContext(t), revision))(t)
-	_, err := f.quick.Compact(testContext(t), revision+1)
-	require.ErrorIs(t, err, rpctypes.ErrFutureRev)
-	require.NoError(t, land())
-	f.requireUnchangedBy(skip)
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		skip := shiftLater(t, f.log, f.quick, shifts["up"])
+		revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
+		land := f.txn(nil, clientv3.OpGet("key", clientv3.WithRev(revision)))
+		must(f.quick.Compact(testContext(t), revision))(t)
+		_, err := f.quick.Compact(testContext(t), revision+1)
+		require.ErrorIs(t, err, rpctypes.ErrFutureRev)
+		require.NoError(t, land())
+		f.requireUnchangedBy(skip)
+	})
 }
 
 // etcd's software transactional memory makes this comparison if it has read nothing.
 func TestAComparisonWithARevisionOutOfReachNeedsOneAttempt(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	must(f.quick.Put(testContext(t), "key", "first"))(t)
-	land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key"), "<", int64(math.MaxInt64))})
-	must(f.quick.Put(testContext(t), "key", "second"))(t)
-	require.Equal(t, []byte{16}, opsOf(t, f.log, func() { require.NoError(t, land()) }))
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		must(f.quick.Put(testContext(t), "key", "first"))(t)
+		land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key"), "<", int64(math.MaxInt64))})
+		must(f.quick.Put(testContext(t), "key", "second"))(t)
+		require.Equal(t, []byte{16}, opsOf(t, f.log, func() { require.NoError(t, land()) }))
+	})
 }
 
 // Each transaction notes its outcome in a key of its own, whose version counts how often it was applied.

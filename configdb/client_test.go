@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -194,13 +195,15 @@ func limits(t *testing.T, a, _ *clientv3.Client) {
 
 // A refusal carries the ID -1, which a client may also have given to a watch.
 func TestARefusedWatchLeavesTheOthersAlone(t *testing.T) {
-	ctx, c := testContext(t), connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{}))
-	stream := must(pb.NewWatchClient(c.ActiveConnection()).Watch(ctx))(t)
-	create := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), WatchId: -1}}}
-	for _, refused := range []bool{false, true} {
-		require.NoError(t, stream.Send(create))
-		require.Equal(t, refused, must(stream.Recv())(t).Canceled)
-	}
-	must(c.Put(ctx, "k", "v"))(t)
-	require.Len(t, must(stream.Recv())(t).Events, 1)
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, c := testContext(t), connect(t, serve(t, newLog(t, bubbletest.Start(t).Client()), configdb.Config{}))
+		stream := must(pb.NewWatchClient(c.ActiveConnection()).Watch(ctx))(t)
+		create := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), WatchId: -1}}}
+		for _, refused := range []bool{false, true} {
+			require.NoError(t, stream.Send(create))
+			require.Equal(t, refused, must(stream.Recv())(t).Canceled)
+		}
+		must(c.Put(ctx, "k", "v"))(t)
+		require.Len(t, must(stream.Recv())(t).Events, 1)
+	})
 }

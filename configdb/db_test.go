@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -12,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -53,8 +54,7 @@ func serveDB(t *testing.T, log *client.Log, config configdb.Config) (*configdb.D
 	config.Replica.Log, config.Replica.Logger = log, slog.New(slog.NewTextHandler(t.Output(), nil))
 	db, err := configdb.Start(testContext(t), config)
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listener := bubbletest.Listen(t)
 	server := db.NewServer()
 	go server.Serve(listener)
 	t.Cleanup(func() {
@@ -65,8 +65,11 @@ func serveDB(t *testing.T, log *client.Log, config configdb.Config) (*configdb.D
 	return db, listener.Addr().String()
 }
 
+// anywhere lets gRPC reach the replicas of a simulated test, as well as those on sockets.
+var anywhere = grpc.WithContextDialer(bubbletest.Dial)
+
 func connect(t *testing.T, endpoints ...string) *clientv3.Client {
-	c, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(), MaxCallSendMsgSize: 4 << 20})
+	c, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop(), MaxCallSendMsgSize: 4 << 20, DialOptions: []grpc.DialOption{anywhere}})
 	require.NoError(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c

@@ -14,6 +14,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -34,21 +35,22 @@ func (s hangingStore) List(ctx context.Context, prefix string) ([]blob.Object, e
 // docs/replica.md: "The store is down | Replicas go on, say so, and the log grows."
 // docs/configdb.md: "Memory is live data plus history ... The length of the log does not count."
 func TestHistoryStaysWithinItsBudgetWhileTheStoreHangs(t *testing.T) {
-	t.Parallel()
-	const history, written = 4 << 20, 200 << 20
-	log := newLog(t, startCluster(t))
-	store := hangingStore{blob.Directory(t.TempDir()), new(atomic.Bool)}
-	config := configdb.Config{HistoryBytes: history, Replica: replica.Config{Snapshots: store, SnapshotBytes: 8 << 20, ReportInterval: time.Second}}
-	endpoints := []string{serve(t, log, config), serve(t, log, config), serve(t, log, config)}
-	c, value := connect(t, endpoints...), strings.Repeat("x", 256<<10)
+	bubbletest.Run(t, func(t *testing.T) {
+		const history, written = 4 << 20, 200 << 20
+		log := newLog(t, bubbletest.Start(t).Client())
+		store := hangingStore{blob.Directory(t.TempDir()), new(atomic.Bool)}
+		config := configdb.Config{HistoryBytes: history, Replica: replica.Config{Snapshots: store, SnapshotBytes: 8 << 20, ReportInterval: time.Second}}
+		endpoints := []string{serve(t, log, config), serve(t, log, config), serve(t, log, config)}
+		c, value := connect(t, endpoints...), strings.Repeat("x", 256<<10)
 
-	store.hangs.Store(true)
-	for range written / len(value) {
-		must(c.Put(testContext(t), "the only key", value))(t)
-	}
-	time.Sleep(10 * time.Second)
-	for i, endpoint := range endpoints {
-		status := must(c.Status(testContext(t), endpoint))(t)
-		assert.Less(t, (status.DbSize-status.DbSizeInUse)>>20, int64(4*history>>20), "the MiB of history at replica %d, with a budget of %d", i+1, history>>20)
-	}
+		store.hangs.Store(true)
+		for range written / len(value) {
+			must(c.Put(testContext(t), "the only key", value))(t)
+		}
+		time.Sleep(10 * time.Second)
+		for i, endpoint := range endpoints {
+			status := must(c.Status(testContext(t), endpoint))(t)
+			assert.Less(t, (status.DbSize-status.DbSizeInUse)>>20, int64(4*history>>20), "the MiB of history at replica %d, with a budget of %d", i+1, history>>20)
+		}
+	})
 }

@@ -20,7 +20,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
-	"github.com/switchyard-log/switchyard/switchyardtest"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 )
 
 // A flight has two replicas. The slow one's append of a command with the word "delayed" waits until it may land.
@@ -46,7 +46,7 @@ func (s flightStream) SendMsg(m any) error {
 }
 
 func newFlight(t *testing.T) *flight {
-	cluster, config := switchyardtest.Start(t), configdb.Config{LogTimeout: testTimeout}
+	cluster, config := bubbletest.Start(t), configdb.Config{LogTimeout: testTimeout}
 	f := &flight{T: t, log: newOlderLog(t, cluster.Client()), left: make(chan struct{}), released: make(chan struct{})}
 	f.leave, f.land = sync.OnceFunc(func() { close(f.left) }), sync.OnceFunc(func() { close(f.released) })
 	delay := grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -98,115 +98,121 @@ func (f *flight) requireUnchangedBy(skip func()) {
 }
 
 func TestASkipRevivesNoTransactionWhoseReadWasCompactedOnItsWay(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	skip := shiftLater(t, f.log, f.quick, shifts["down"])
-	revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
-	land := f.txn(nil, clientv3.OpGet("key", clientv3.WithRev(revision)))
-	must(f.quick.Compact(testContext(t), must(f.quick.Put(testContext(t), "key", "second"))(t).Header.Revision))(t)
-	require.ErrorIs(t, land(), rpctypes.ErrCompacted)
-	f.requireUnchangedBy(skip)
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		skip := shiftLater(t, f.log, f.quick, shifts["down"])
+		revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
+		land := f.txn(nil, clientv3.OpGet("key", clientv3.WithRev(revision)))
+		must(f.quick.Compact(testContext(t), must(f.quick.Put(testContext(t), "key", "second"))(t).Header.Revision))(t)
+		require.ErrorIs(t, land(), rpctypes.ErrCompacted)
+		f.requireUnchangedBy(skip)
+	})
 }
 
 func TestASkipUndoesNoTransactionWhoseManyFailingKeysWereDeletedOnItsWay(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	skip := shiftLater(t, f.log, f.quick, shifts["down"])
-	revision := must(f.quick.Put(testContext(t), "key", ""))(t).Header.Revision
-	for i := range 3 {
-		var puts []clientv3.Op
-		for j := range 85 {
-			puts = append(puts, clientv3.OpPut(fmt.Sprint("key/", i, j), ""))
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		skip := shiftLater(t, f.log, f.quick, shifts["down"])
+		revision := must(f.quick.Put(testContext(t), "key", ""))(t).Header.Revision
+		for i := range 3 {
+			var puts []clientv3.Op
+			for j := range 85 {
+				puts = append(puts, clientv3.OpPut(fmt.Sprint("key/", i, j), ""))
+			}
+			must(f.quick.Txn(testContext(t)).Then(puts...).Commit())(t)
 		}
-		must(f.quick.Txn(testContext(t)).Then(puts...).Commit())(t)
-	}
-	land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key").WithPrefix(), "<", revision+1)})
-	must(f.quick.Delete(testContext(t), "key/", clientv3.WithPrefix()))(t)
-	require.NoError(t, land())
-	f.requireUnchangedBy(skip)
+		land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key").WithPrefix(), "<", revision+1)})
+		must(f.quick.Delete(testContext(t), "key/", clientv3.WithPrefix()))(t)
+		require.NoError(t, land())
+		f.requireUnchangedBy(skip)
+	})
 }
 
 func TestASkipUndoesNoTransactionThatNamedARevisionYetToCome(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
-	land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key"), "=", revision+2)})
-	skip := shiftLater(t, f.log, f.quick, shifts["down"])
-	must(f.quick.Put(testContext(t), "key", "second"))(t)
-	require.NoError(t, land())
-	f.requireUnchangedBy(skip)
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		revision := must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision
+		land := f.txn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key"), "=", revision+2)})
+		skip := shiftLater(t, f.log, f.quick, shifts["down"])
+		must(f.quick.Put(testContext(t), "key", "second"))(t)
+		require.NoError(t, land())
+		f.requireUnchangedBy(skip)
+	})
 }
 
 // The caller gives up a recipe's campaign, and with the same lease campaigns and resigns through the service.
 func TestARecipesCampaignThatLandsAfterTheServicesResignLeavesNoLeader(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
-	session := func(c *clientv3.Client) *concurrency.Session {
-		s := must(concurrency.NewSession(c, concurrency.WithLease(lease)))(t)
-		t.Cleanup(s.Orphan)
-		return s
-	}
-	election := concurrency.NewElection(session(f.slow), "door")
-	attempt, giveUp := context.WithCancel(testContext(t))
-	defer giveUp()
-	wait := f.start(func() error { return election.Campaign(attempt, "delayed") })
-	giveUp()
-	require.Error(t, wait())
-	key, resign := byElectionService(t, session(f.quick))
-	resign()
-	f.land()
-	must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
-	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
+		session := func(c *clientv3.Client) *concurrency.Session {
+			s := must(concurrency.NewSession(c, concurrency.WithLease(lease)))(t)
+			t.Cleanup(s.Orphan)
+			return s
+		}
+		election := concurrency.NewElection(session(f.slow), "door")
+		attempt, giveUp := context.WithCancel(testContext(t))
+		defer giveUp()
+		wait := f.start(func() error { return election.Campaign(attempt, "delayed") })
+		giveUp()
+		require.Error(t, wait())
+		key, resign := byElectionService(t, session(f.quick))
+		resign()
+		f.land()
+		must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
+		require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
+	})
 }
 
 // The caller gives up a recipe's campaign. With the same lease it wins and resigns after an older replica has reported.
 func TestARecipesCampaignThatLandsAfterAResignDuringAnUpgradeLeavesNoLeader(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
-	election := func(c *clientv3.Client) *concurrency.Election {
-		s := must(concurrency.NewSession(c, concurrency.WithLease(lease)))(t)
-		t.Cleanup(s.Orphan)
-		return concurrency.NewElection(s, "door")
-	}
-	late, prompt := election(f.slow), election(f.quick)
-	attempt, giveUp := context.WithCancel(testContext(t))
-	defer giveUp()
-	wait := f.start(func() error { return late.Campaign(attempt, "delayed") })
-	giveUp()
-	require.Error(t, wait())
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
+		election := func(c *clientv3.Client) *concurrency.Election {
+			s := must(concurrency.NewSession(c, concurrency.WithLease(lease)))(t)
+			t.Cleanup(s.Orphan)
+			return concurrency.NewElection(s, "door")
+		}
+		late, prompt := election(f.slow), election(f.quick)
+		attempt, giveUp := context.WithCancel(testContext(t))
+		defer giveUp()
+		wait := f.start(func() error { return late.Campaign(attempt, "delayed") })
+		giveUp()
+		require.Error(t, wait())
 
-	must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
-	contents(t, f.quick) // It has read that report.
-	require.NoError(t, prompt.Campaign(testContext(t), "prompt"))
-	key := prompt.Key()
-	require.NoError(t, prompt.Resign(testContext(t)))
-	f.land()
-	must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
-	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
+		must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
+		contents(t, f.quick) // It has read that report.
+		require.NoError(t, prompt.Campaign(testContext(t), "prompt"))
+		key := prompt.Key()
+		require.NoError(t, prompt.Resign(testContext(t)))
+		f.land()
+		must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
+		require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
+	})
 }
 
 // A report from a replica that knows no takes does not make the others send plain transactions.
 func TestARecipesCampaignThatWasSentBesideAnOlderReplicaLeavesNoLeader(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
-	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
-	session := func(c *clientv3.Client) *concurrency.Session {
-		s := must(concurrency.NewSession(c, concurrency.WithLease(lease)))(t)
-		t.Cleanup(s.Orphan)
-		return s
-	}
-	election := concurrency.NewElection(session(f.slow), "door")
-	attempt, giveUp := context.WithCancel(testContext(t))
-	defer giveUp()
-	wait := f.start(func() error { return election.Campaign(attempt, "delayed") })
-	giveUp()
-	require.Error(t, wait())
-	key, unlock := byMutexRecipe(t, session(f.quick))
-	unlock()
-	f.land()
-	must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
-	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
+		lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
+		session := func(c *clientv3.Client) *concurrency.Session {
+			s := must(concurrency.NewSession(c, concurrency.WithLease(lease)))(t)
+			t.Cleanup(s.Orphan)
+			return s
+		}
+		election := concurrency.NewElection(session(f.slow), "door")
+		attempt, giveUp := context.WithCancel(testContext(t))
+		defer giveUp()
+		wait := f.start(func() error { return election.Campaign(attempt, "delayed") })
+		giveUp()
+		require.Error(t, wait())
+		key, unlock := byMutexRecipe(t, session(f.quick))
+		unlock()
+		f.land()
+		must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
+		require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "the leader has resigned")
+	})
 }

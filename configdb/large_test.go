@@ -17,6 +17,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -67,60 +68,63 @@ func TestLargeRequestsAreAtomicOnEveryReplica(t *testing.T) {
 }
 
 func TestTheLargestRequestIsEachReplicasOwnSetting(t *testing.T) {
-	t.Parallel()
-	ctx, log, value := testContext(t), newLog(t, startCluster(t)), strings.Repeat("x", 3<<20)
-	roomy, strict := connect(t, serve(t, log, configdb.Config{MaxRequestBytes: 4 << 20})), connect(t, serve(t, log, configdb.Config{MaxRequestBytes: 100}))
-	must(roomy.Put(ctx, "k", value))(t)
-	require.True(t, value == string(must(strict.Get(ctx, "k"))(t).Kvs[0].Value))
-	_, err := strict.Put(ctx, "k", value[:100])
-	require.ErrorIs(t, err, rpctypes.ErrRequestTooLarge)
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, log, value := testContext(t), newLog(t, bubbletest.Start(t).Client()), strings.Repeat("x", 3<<20)
+		roomy, strict := connect(t, serve(t, log, configdb.Config{MaxRequestBytes: 4 << 20})), connect(t, serve(t, log, configdb.Config{MaxRequestBytes: 100}))
+		must(roomy.Put(ctx, "k", value))(t)
+		require.True(t, value == string(must(strict.Get(ctx, "k"))(t).Kvs[0].Value))
+		_, err := strict.Put(ctx, "k", value[:100])
+		require.ErrorIs(t, err, rpctypes.ErrRequestTooLarge)
+	})
 }
 
 func TestAFullDatabaseRefusesPutsUntilSomethingIsDeleted(t *testing.T) {
-	t.Parallel()
-	ctx, c := testContext(t), connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{QuotaBytes: 100 << 10}))
-	_, err := c.Put(ctx, "large", strings.Repeat("x", 100<<10))
-	require.ErrorIs(t, err, rpctypes.ErrNoSpace, "a request counts towards the quota before it is applied")
-	require.Len(t, must(c.AlarmList(ctx))(t).Alarms, 1)
-	// With what an empty database and a key take, this fills it.
-	must(c.Put(ctx, "large", strings.Repeat("x", 96<<10-100)))(t)
-	require.Eventually(t, func() bool {
-		_, err = c.Put(ctx, "k", "v")
-		return err != nil
-	}, testTimeout, time.Millisecond)
-	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
-	_, err = c.Txn(ctx).Else(clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("k", "v")}, nil)).Commit()
-	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
-	_, err = c.Grant(ctx, 60)
-	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, c := testContext(t), connect(t, serve(t, newLog(t, bubbletest.Start(t).Client()), configdb.Config{QuotaBytes: 100 << 10}))
+		_, err := c.Put(ctx, "large", strings.Repeat("x", 100<<10))
+		require.ErrorIs(t, err, rpctypes.ErrNoSpace, "a request counts towards the quota before it is applied")
+		require.Len(t, must(c.AlarmList(ctx))(t).Alarms, 1)
+		// With what an empty database and a key take, this fills it.
+		must(c.Put(ctx, "large", strings.Repeat("x", 96<<10-100)))(t)
+		require.Eventually(t, func() bool {
+			_, err = c.Put(ctx, "k", "v")
+			return err != nil
+		}, testTimeout, time.Millisecond)
+		require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+		_, err = c.Txn(ctx).Else(clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("k", "v")}, nil)).Commit()
+		require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+		_, err = c.Grant(ctx, 60)
+		require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 
-	// These are the steps of etcd's runbook for NOSPACE.
-	deleted := must(c.Txn(ctx).Then(clientv3.OpGet("large"), clientv3.OpDelete("large")).Commit())(t)
-	must(c.Compact(ctx, deleted.Header.Revision))(t)
-	must(c.Defragment(ctx, c.Endpoints()[0]))(t)
-	must(c.AlarmDisarm(ctx, &clientv3.AlarmMember{MemberID: deleted.Header.MemberId, Alarm: pb.AlarmType_NOSPACE}))(t)
-	require.Eventually(t, func() bool { return len(must(c.AlarmList(ctx))(t).Alarms) == 0 }, testTimeout, time.Millisecond)
-	must(c.Put(ctx, "k", "v"))(t)
+		// These are the steps of etcd's runbook for NOSPACE.
+		deleted := must(c.Txn(ctx).Then(clientv3.OpGet("large"), clientv3.OpDelete("large")).Commit())(t)
+		must(c.Compact(ctx, deleted.Header.Revision))(t)
+		must(c.Defragment(ctx, c.Endpoints()[0]))(t)
+		must(c.AlarmDisarm(ctx, &clientv3.AlarmMember{MemberID: deleted.Header.MemberId, Alarm: pb.AlarmType_NOSPACE}))(t)
+		require.Eventually(t, func() bool { return len(must(c.AlarmList(ctx))(t).Alarms) == 0 }, testTimeout, time.Millisecond)
+		must(c.Put(ctx, "k", "v"))(t)
+	})
 }
 
 func TestHistoryIsKeptByAgeAsFarAsTheQuotaAllows(t *testing.T) {
-	t.Parallel()
-	ctx, cluster := testContext(t), startCluster(t)
-	// fill writes 20 revisions of 10 KiB, from 2 on, and waits until the first is compacted.
-	fill := func(config configdb.Config) (*clientv3.Client, time.Duration) {
-		config.HistoryBytes = 1
-		c, began := connect(t, serve(t, newLog(t, cluster), config)), time.Now()
-		for range 20 {
-			must(c.Put(ctx, "k", strings.Repeat("x", 10<<10)))(t)
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, cluster := testContext(t), bubbletest.Start(t).Client()
+		// fill writes 20 revisions of 10 KiB, from 2 on, and waits until the first is compacted.
+		fill := func(config configdb.Config) (*clientv3.Client, time.Duration) {
+			config.HistoryBytes = 1
+			c, began := connect(t, serve(t, newLog(t, cluster), config)), time.Now()
+			for range 20 {
+				must(c.Put(ctx, "k", strings.Repeat("x", 10<<10)))(t)
+			}
+			require.Eventually(t, func() bool {
+				_, err := c.Get(ctx, "k", clientv3.WithRev(2))
+				return err == rpctypes.ErrCompacted
+			}, testTimeout, 10*time.Millisecond)
+			return c, time.Since(began)
 		}
-		require.Eventually(t, func() bool {
-			_, err := c.Get(ctx, "k", clientv3.WithRev(2))
-			return err == rpctypes.ErrCompacted
-		}, testTimeout, 10*time.Millisecond)
-		return c, time.Since(began)
-	}
-	_, kept := fill(configdb.Config{HistoryAge: time.Second})
-	require.GreaterOrEqual(t, kept, time.Second)
-	c, _ := fill(configdb.Config{HistoryAge: time.Hour, QuotaBytes: 100 << 10})
-	must(c.Get(ctx, "k", clientv3.WithRev(15)))(t)
+		_, kept := fill(configdb.Config{HistoryAge: time.Second})
+		require.GreaterOrEqual(t, kept, time.Second)
+		c, _ := fill(configdb.Config{HistoryAge: time.Hour, QuotaBytes: 100 << 10})
+		must(c.Get(ctx, "k", clientv3.WithRev(15)))(t)
+	})
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -98,68 +99,72 @@ func etcdFileAt(t *testing.T, revision int64) (path string) {
 
 // A database whose log has gone on behind a lost end has such a revision.
 func TestTheRevisionDoesNotGoBackWhenAnImportFromBeyondTheMicrosecondsIsLeftOut(t *testing.T) {
-	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
-	db, endpoint := serveDB(t, log, configdb.Config{LogTimeout: testTimeout})
-	from := must(log.Tail(ctx))(t)
-	seen := must(db.Import(ctx, etcdFileAt(t, 2*time.Now().UnixMicro())))(t)
-	must(replica.Skip(ctx, log, from, must(log.Tail(ctx))(t)))(t)
-	c := connect(t, endpoint)
-	q := requireAsked(t, log, c)
-	require.ErrorContains(t, configdb.BumpRevision(ctx, q, -1), "between 0 and")
-	require.NoError(t, configdb.BumpRevision(ctx, q, seen))
-	first := insist(t, func(ctx context.Context) (*clientv3.GetResponse, error) {
-		return c.Get(ctx, "role", clientv3.WithSerializable())
-	})
-	require.Empty(t, first.Kvs, "the import is left out")
-	require.Greater(t, first.Header.Revision, seen)
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, log := testContext(t), newLog(t, bubbletest.Start(t).Client())
+		db, endpoint := serveDB(t, log, configdb.Config{LogTimeout: testTimeout})
+		from := must(log.Tail(ctx))(t)
+		seen := must(db.Import(ctx, etcdFileAt(t, 2*time.Now().UnixMicro())))(t)
+		must(replica.Skip(ctx, log, from, must(log.Tail(ctx))(t)))(t)
+		c := connect(t, endpoint)
+		q := requireAsked(t, log, c)
+		require.ErrorContains(t, configdb.BumpRevision(ctx, q, -1), "between 0 and")
+		require.NoError(t, configdb.BumpRevision(ctx, q, seen))
+		first := insist(t, func(ctx context.Context) (*clientv3.GetResponse, error) {
+			return c.Get(ctx, "role", clientv3.WithSerializable())
+		})
+		require.Empty(t, first.Kvs, "the import is left out")
+		require.Greater(t, first.Header.Revision, seen)
 
-	// A later correction counts from the import's revision too, and asks nothing.
-	from = must(log.Tail(ctx))(t)
-	for range 3 {
-		seen = must(c.Put(ctx, "role", "nobody"))(t).Header.Revision
-	}
-	must(replica.Skip(ctx, log, from, must(log.Tail(ctx))(t)))(t)
-	fresh := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
-	require.Greater(t, must(fresh.Get(ctx, "role"))(t).Header.Revision, seen)
+		// A later correction counts from the import's revision too, and asks nothing.
+		from = must(log.Tail(ctx))(t)
+		for range 3 {
+			seen = must(c.Put(ctx, "role", "nobody"))(t).Header.Revision
+		}
+		must(replica.Skip(ctx, log, from, must(log.Tail(ctx))(t)))(t)
+		fresh := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+		require.Greater(t, must(fresh.Get(ctx, "role"))(t).Header.Revision, seen)
+	})
 }
 
 func TestKeysBehindAnImportThatIsLeftOutMoveBeyondItsRevision(t *testing.T) {
-	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
-	db, endpoint := serveDB(t, log, configdb.Config{LogTimeout: testTimeout})
-	from := must(log.Tail(ctx))(t)
-	imported := must(db.Import(ctx, etcdFileAt(t, 2*time.Now().UnixMicro())))(t)
-	to := must(log.Tail(ctx))(t)
-	session := newSession(t, endpoint)
-	c, election := session.Client(), concurrency.NewElection(session, "leader")
-	require.NoError(t, election.Campaign(ctx, "me"))
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, log := testContext(t), newLog(t, bubbletest.Start(t).Client())
+		db, endpoint := serveDB(t, log, configdb.Config{LogTimeout: testTimeout})
+		from := must(log.Tail(ctx))(t)
+		imported := must(db.Import(ctx, etcdFileAt(t, 2*time.Now().UnixMicro())))(t)
+		to := must(log.Tail(ctx))(t)
+		session := newSession(t, endpoint)
+		c, election := session.Client(), concurrency.NewElection(session, "leader")
+		require.NoError(t, election.Campaign(ctx, "me"))
 
-	must(replica.Skip(ctx, log, from, to))(t)
-	asked := func(ctx context.Context) (*replica.Question, error) { return replica.Asked(ctx, log) }
-	require.NoError(t, insist(t, asked).Accept(ctx))
-	q := insist(t, asked)
-	require.NoError(t, configdb.BumpRevision(ctx, q, imported))
-	moved := insist(t, func(ctx context.Context) (*clientv3.GetResponse, error) { return c.Get(ctx, election.Key()) })
-	assert.Greater(t, moved.Kvs[0].CreateRevision, election.Rev(), "the leader's fencing token")
+		must(replica.Skip(ctx, log, from, to))(t)
+		asked := func(ctx context.Context) (*replica.Question, error) { return replica.Asked(ctx, log) }
+		require.NoError(t, insist(t, asked).Accept(ctx))
+		q := insist(t, asked)
+		require.NoError(t, configdb.BumpRevision(ctx, q, imported))
+		moved := insist(t, func(ctx context.Context) (*clientv3.GetResponse, error) { return c.Get(ctx, election.Key()) })
+		assert.Greater(t, moved.Kvs[0].CreateRevision, election.Rev(), "the leader's fencing token")
 
-	require.NoError(t, configdb.BumpRevision(ctx, q, imported))
-	assert.Equal(t, moved.Header.Revision, must(c.Get(ctx, election.Key()))(t).Header.Revision, "a late copy of the answer changes nothing")
-	assert.ErrorContains(t, election.Resign(ctx), "campaign again", "a Resign must not succeed and leave its key")
+		require.NoError(t, configdb.BumpRevision(ctx, q, imported))
+		assert.Equal(t, moved.Header.Revision, must(c.Get(ctx, election.Key()))(t).Header.Revision, "a late copy of the answer changes nothing")
+		assert.ErrorContains(t, election.Resign(ctx), "campaign again", "a Resign must not succeed and leave its key")
+	})
 }
 
 // The clock moves each jump on by far more than the keys that the last one has moved, but an import's revision does not.
 func TestNoRevisionIsReusedAfterTwoSkipsBeyondTheMicroseconds(t *testing.T) {
-	t.Parallel()
-	skipTwiceBeyondTheMicroseconds(t, newLog(t, startCluster(t)), func() {})
+	bubbletest.Run(t, func(t *testing.T) {
+		skipTwiceBeyondTheMicroseconds(t, newLog(t, bubbletest.Start(t).Client()), func() {})
+	})
 }
 
 func TestAtVersion3TheSecondSkipBeyondTheMicrosecondsWaitsForABump(t *testing.T) {
-	t.Parallel()
-	log := newOlderLog(t, startCluster(t))
-	skipTwiceBeyondTheMicroseconds(t, log, func() {
-		q := insist(t, func(ctx context.Context) (*replica.Question, error) { return replica.Asked(ctx, log) })
-		require.NoError(t, configdb.BumpRevision(testContext(t), q, 0))
+	bubbletest.Run(t, func(t *testing.T) {
+		log := newOlderLog(t, bubbletest.Start(t).Client())
+		skipTwiceBeyondTheMicroseconds(t, log, func() {
+			q := insist(t, func(ctx context.Context) (*replica.Question, error) { return replica.Asked(ctx, log) })
+			require.NoError(t, configdb.BumpRevision(testContext(t), q, 0))
+		})
 	})
 }
 

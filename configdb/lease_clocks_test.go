@@ -7,7 +7,6 @@ import (
 	"context"
 	"net"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -35,19 +35,20 @@ func leaseAKey(t *testing.T, c *clientv3.Client, lease clientv3.LeaseID) <-chan 
 
 // etcd asks its leader, which is also the one that ends the lease. So a lease lasts at least as long as TimeToLive says.
 func TestALeaseLastsAsLongAsTimeToLiveSays(t *testing.T) {
-	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
-	const ttl = 15
-	c := connect(t, serve(t, log, configdb.Config{}))
-	lease := must(c.Grant(ctx, ttl))(t).ID
-	gone := leaseAKey(t, c, lease)
-	time.Sleep((ttl - 4) * time.Second)
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, log := testContext(t), newLog(t, bubbletest.Start(t).Client())
+		const ttl = 15
+		c := connect(t, serve(t, log, configdb.Config{}))
+		lease := must(c.Grant(ctx, ttl))(t).ID
+		gone := leaseAKey(t, c, lease)
+		time.Sleep((ttl - 4) * time.Second)
 
-	restarted := connect(t, serve(t, log, configdb.Config{}))
-	asked := time.Now()
-	said := time.Duration(must(restarted.TimeToLive(ctx, lease))(t).TTL) * time.Second
-	lasted := max(0, (<-gone).Sub(asked))
-	require.GreaterOrEqual(t, lasted, said, "TimeToLive said %v, and the lease ended %v later", said, lasted)
+		restarted := connect(t, serve(t, log, configdb.Config{}))
+		asked := time.Now()
+		said := time.Duration(must(restarted.TimeToLive(ctx, lease))(t).TTL) * time.Second
+		lasted := max(0, (<-gone).Sub(asked))
+		require.GreaterOrEqual(t, lasted, said, "TimeToLive said %v, and the lease ended %v later", said, lasted)
+	})
 }
 
 // A laggingConn delivers all that it reads, in order, a fixed time late.
@@ -65,7 +66,7 @@ func (c laggingConn) Close() error {
 
 func lagBy(lag func() time.Duration) client.Option {
 	return client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
+		conn, err := bubbletest.Dial(ctx, endpoint)
 		if err != nil {
 			return nil, err
 		}
@@ -99,31 +100,32 @@ func lagBy(lag func() time.Duration) client.Option {
 
 // journal/configdb.md has all twelve replicas 0.4 to 0.9 s behind at peak, on separate machines.
 func TestALeaseEndsWhileEveryReplicaLagsByHalfASecond(t *testing.T) {
-	t.Parallel()
-	cluster := switchyardtest.Start(t)
-	name, lagFrom := newLog(t, cluster.Client()).Name(), time.Now().Add(5*time.Second)
-	lag := func() time.Duration {
-		if time.Now().After(lagFrom) {
-			return 550 * time.Millisecond
+	bubbletest.Run(t, func(t *testing.T) {
+		cluster := bubbletest.Start(t)
+		name, lagFrom := newLog(t, cluster.Client()).Name(), time.Now().Add(5*time.Second)
+		lag := func() time.Duration {
+			if time.Now().After(lagFrom) {
+				return 550 * time.Millisecond
+			}
+			return 0
 		}
-		return 0
-	}
-	var c *clientv3.Client
-	for range 3 {
-		c = connect(t, serve(t, cluster.Client(lagBy(lag)).Log(name), configdb.Config{}))
-	}
-	time.Sleep(time.Until(lagFrom))
-	gone := leaseAKey(t, c, must(c.Grant(testContext(t), 3))(t).ID)
+		var c *clientv3.Client
+		for range 3 {
+			c = connect(t, serve(t, cluster.Client(lagBy(lag)).Log(name), configdb.Config{}))
+		}
+		time.Sleep(time.Until(lagFrom))
+		gone := leaseAKey(t, c, must(c.Grant(testContext(t), 3))(t).ID)
 
-	for began := time.Now(); time.Since(began) < 30*time.Second; {
-		must(c.Put(testContext(t), "other", "the database takes writes, so a holder could renew"))(t)
-		select {
-		case <-gone:
-			return
-		default:
+		for began := time.Now(); time.Since(began) < 30*time.Second; {
+			must(c.Put(testContext(t), "other", "the database takes writes, so a holder could renew"))(t)
+			select {
+			case <-gone:
+				return
+			default:
+			}
 		}
-	}
-	t.Fatal("a lease of 3 s, which nobody has renewed, still has its key after 30 s")
+		t.Fatal("a lease of 3 s, which nobody has renewed, still has its key after 30 s")
+	})
 }
 
 // docs/configdb.md: "if it falls due while the log is out of reach for half a second or more, its holder gets two seconds to renew once the log is back."
@@ -131,7 +133,7 @@ func TestALeaseThatFallsDueLateInAnOutageGetsItsGrace(t *testing.T) {
 	t.Parallel()
 	cluster, link := switchyardtest.Start(t), new(cable)
 	c := connect(t, serve(t, newLog(t, cluster.Client(client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
+		conn, err := bubbletest.Dial(ctx, endpoint)
 		return cableConn{conn, link}, err
 	}))), configdb.Config{LogTimeout: testTimeout}))
 	const ttl = 10
@@ -148,37 +150,37 @@ func TestALeaseThatFallsDueLateInAnOutageGetsItsGrace(t *testing.T) {
 
 // Full disks hold appends up, and leave tail checks alone.
 func TestALeaseThatFallsDueWhileOnlyAppendsAreBlockedGetsItsGrace(t *testing.T) {
-	t.Parallel()
-	var appends sync.RWMutex
-	hold := grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-		stream, err := open(ctx, desc, conn, method, opts...)
-		if err == nil && strings.Contains(method, "Append") {
-			stream = heldStream{stream, &appends}
-		}
-		return stream, err
-	})
-	c := connect(t, serve(t, newLog(t, switchyardtest.Start(t).Client(client.WithDialOptions(hold))), configdb.Config{}))
-	const ttl = 10
-	lease := must(c.Grant(testContext(t), ttl))(t).ID
-	gone := leaseAKey(t, c, lease)
+	bubbletest.Run(t, func(t *testing.T) {
+		var appends gate
+		hold := grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := open(ctx, desc, conn, method, opts...)
+			if err == nil && strings.Contains(method, "Append") {
+				stream = heldStream{stream, &appends}
+			}
+			return stream, err
+		})
+		c := connect(t, serve(t, newLog(t, bubbletest.Start(t).Client(client.WithDialOptions(hold))), configdb.Config{}))
+		const ttl = 10
+		lease := must(c.Grant(testContext(t), ttl))(t).ID
+		gone := leaseAKey(t, c, lease)
 
-	appends.Lock()
-	_, err := c.Get(testContext(t), "leased")
-	time.Sleep((ttl + 1) * time.Second)
-	back := time.Now()
-	appends.Unlock()
-	require.NoError(t, err, "a linearizable read")
-	require.GreaterOrEqual(t, (<-gone).Sub(back), 2*time.Second, "the time that the holder had to renew")
+		appends.Lock()
+		_, err := c.Get(testContext(t), "leased")
+		time.Sleep((ttl + 1) * time.Second)
+		back := time.Now()
+		appends.Unlock()
+		require.NoError(t, err, "a linearizable read")
+		require.GreaterOrEqual(t, (<-gone).Sub(back), 2*time.Second, "the time that the holder had to renew")
+	})
 }
 
 type heldStream struct {
 	grpc.ClientStream
-	gate *sync.RWMutex
+	gate *gate
 }
 
 func (s heldStream) SendMsg(m any) error {
-	s.gate.RLock()
-	defer s.gate.RUnlock()
+	s.gate.pass()
 	return s.ClientStream.SendMsg(m)
 }
 
@@ -189,7 +191,7 @@ func TestALeaseOutlastsItsReplicasReconnectionAfterAnOutage(t *testing.T) {
 	var replicas []*clientv3.Client
 	for i := range links {
 		replicas = append(replicas, connect(t, serve(t, cluster.Client(client.WithDialer(func(ctx context.Context, endpoint string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
+			conn, err := bubbletest.Dial(ctx, endpoint)
 			return cableConn{conn, &links[i]}, err
 		})).Log(name), configdb.Config{})))
 	}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 )
 
 // A locker takes the lock "door". It returns the key, and a way to send the request that unlocks it.
@@ -62,10 +63,11 @@ func heldAfterALateUnlock(t *testing.T, endpoint string, take locker, repeated b
 }
 
 func TestALateCopyOfAnUnlockSparesTheNextLock(t *testing.T) {
-	t.Parallel()
-	endpoint := serve(t, newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout})
-	require.True(t, heldAfterALateUnlock(t, endpoint, byLockService, true), "the Lock service")
-	require.True(t, heldAfterALateUnlock(t, endpoint, byElectionService, true), "the Election service")
+	bubbletest.Run(t, func(t *testing.T) {
+		endpoint := serve(t, newLog(t, bubbletest.Start(t).Client()), configdb.Config{LogTimeout: testTimeout})
+		require.True(t, heldAfterALateUnlock(t, endpoint, byLockService, true), "the Lock service")
+		require.True(t, heldAfterALateUnlock(t, endpoint, byElectionService, true), "the Election service")
+	})
 }
 
 // A write that was never answered may land at any later time. These requests are also those of a caller that

@@ -23,8 +23,8 @@ import (
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/internal/harness/partition"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // A recipe takes the lock "door".
@@ -51,7 +51,7 @@ type lockScene struct {
 }
 
 // holdingAppends keeps a client's appends back while the lock is held.
-func holdingAppends(appends *sync.RWMutex) client.Option {
+func holdingAppends(appends *gate) client.Option {
 	return client.WithDialOptions(grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
 		stream, err := open(ctx, desc, conn, method, opts...)
 		if err == nil && strings.Contains(method, "Append") {
@@ -62,7 +62,7 @@ func holdingAppends(appends *sync.RWMutex) client.Option {
 }
 
 func newLockScene(t *testing.T) *lockScene {
-	cluster, links, appends := switchyardtest.Start(t), new(partition.ClientLinks), new(sync.RWMutex)
+	cluster, links, appends := bubbletest.Start(t), &partition.ClientLinks{Connect: bubbletest.Dial}, new(gate)
 	log := newLog(t, cluster.Client())
 	s := &lockScene{T: t, ctx: t.Context(), log: log, healthy: connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))}
 	s.doomedEndpoint = serve(t, cluster.Client(client.WithDialer(links.Dial), holdingAppends(appends)).Log(log.Name()), configdb.Config{})
@@ -134,56 +134,59 @@ func (s *lockScene) giveUpAndRetry(take recipe, fault func(giveUp func())) {
 }
 
 func TestARecipesCleanUpFreesNoLockAfterACutMends(t *testing.T) {
-	t.Parallel()
 	for name, take := range map[string]recipe{"mutex": byMutex, "election": byElection} {
 		t.Run(name+" after the cut", func(t *testing.T) {
-			t.Parallel()
-			s := newLockScene(t)
-			s.giveUpAndRetry(take, func(giveUp func()) {
-				s.cut()
-				giveUp()
+			bubbletest.Run(t, func(t *testing.T) {
+				s := newLockScene(t)
+				s.giveUpAndRetry(take, func(giveUp func()) {
+					s.cut()
+					giveUp()
+				})
 			})
 		})
 		t.Run(name+" on its way at the cut", func(t *testing.T) {
-			t.Parallel()
-			s := newLockScene(t)
-			s.giveUpAndRetry(take, func(giveUp func()) {
-				s.holdAppends()
-				giveUp()
-				time.Sleep(time.Second)
-				s.cut()
+			bubbletest.Run(t, func(t *testing.T) {
+				s := newLockScene(t)
+				s.giveUpAndRetry(take, func(giveUp func()) {
+					s.holdAppends()
+					giveUp()
+					time.Sleep(time.Second)
+					s.cut()
+				})
 			})
 		})
 	}
 }
 
 func TestARecipesUnlockThatIsGivenUpSparesTheNextLock(t *testing.T) {
-	t.Parallel()
-	s := newLockScene(t)
-	caller := s.lease()
-	mutex := concurrency.NewMutex(s.session(s.healthy, caller), "door")
-	require.NoError(t, mutex.Lock(testContext(t)))
-	key := mutex.Key()
+	bubbletest.Run(t, func(t *testing.T) {
+		s := newLockScene(t)
+		caller := s.lease()
+		mutex := concurrency.NewMutex(s.session(s.healthy, caller), "door")
+		require.NoError(t, mutex.Lock(testContext(t)))
+		key := mutex.Key()
 
-	s.holdAppends()
-	soon, cancel := context.WithTimeout(s.ctx, time.Second)
-	defer cancel()
-	_, err := pb.NewKVClient(s.doomed.ActiveConnection()).DeleteRange(soon, &pb.DeleteRangeRequest{Key: []byte(key)})
-	require.Error(t, err)
-	time.Sleep(3 * time.Second) // The replica has seen the call end.
-	require.NoError(t, mutex.Unlock(testContext(t)))
-	require.NoError(t, mutex.Lock(testContext(t)))
-	s.requireHeld(key)
+		s.holdAppends()
+		soon, cancel := context.WithTimeout(s.ctx, time.Second)
+		defer cancel()
+		_, err := pb.NewKVClient(s.doomed.ActiveConnection()).DeleteRange(soon, &pb.DeleteRangeRequest{Key: []byte(key)})
+		require.Error(t, err)
+		time.Sleep(3 * time.Second) // The replica has seen the call end.
+		require.NoError(t, mutex.Unlock(testContext(t)))
+		require.NoError(t, mutex.Lock(testContext(t)))
+		s.requireHeld(key)
+	})
 }
 
 func TestARecipesCleanUpFreesNoLockAfterItsConnectionBreaks(t *testing.T) {
-	t.Parallel()
-	s := newLockScene(t)
-	s.giveUpAndRetry(byMutex, func(giveUp func()) {
-		s.holdAppends()
-		giveUp()
-		time.Sleep(time.Second)
-		s.doomed.ActiveConnection().Close()
+	bubbletest.Run(t, func(t *testing.T) {
+		s := newLockScene(t)
+		s.giveUpAndRetry(byMutex, func(giveUp func()) {
+			s.holdAppends()
+			giveUp()
+			time.Sleep(time.Second)
+			s.doomed.ActiveConnection().Close()
+		})
 	})
 }
 
@@ -215,7 +218,6 @@ func (l *laggard) take(holding bool) (held []byte) {
 
 // The replica reads the delete only after the lock has been taken again, and hears later still that its caller has gone.
 func TestAnUnlockThatTheNetworkHoldsUpSparesTheNextLock(t *testing.T) {
-	t.Parallel()
 	for name, unlock := range map[string]func(context.Context, *grpc.ClientConn, []byte) error{
 		"mutex": func(ctx context.Context, conn *grpc.ClientConn, key []byte) error {
 			_, err := pb.NewKVClient(conn).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key})
@@ -232,55 +234,56 @@ func TestAnUnlockThatTheNetworkHoldsUpSparesTheNextLock(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newLockScene(t)
-			link := &laggard{Conn: must(net.Dial("tcp", s.doomedEndpoint))(t)}
-			conn := must(grpc.NewClient(s.doomedEndpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
-				grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return link, nil })))(t)
-			defer conn.Close()
-			mutex := concurrency.NewMutex(s.session(s.healthy, s.lease()), "door")
-			require.NoError(t, mutex.Lock(testContext(t)))
-			key := []byte(mutex.Key())
-			must(pb.NewKVClient(conn).Range(testContext(t), &pb.RangeRequest{Key: key}))(t)
+			bubbletest.Run(t, func(t *testing.T) {
+				s := newLockScene(t)
+				link := &laggard{Conn: must(bubbletest.Dial(t.Context(), s.doomedEndpoint))(t)}
+				conn := must(grpc.NewClient(s.doomedEndpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
+					grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return link, nil })))(t)
+				defer conn.Close()
+				mutex := concurrency.NewMutex(s.session(s.healthy, s.lease()), "door")
+				require.NoError(t, mutex.Lock(testContext(t)))
+				key := []byte(mutex.Key())
+				must(pb.NewKVClient(conn).Range(testContext(t), &pb.RangeRequest{Key: key}))(t)
 
-			link.take(true)
-			call, giveUp := context.WithCancel(s.ctx)
-			defer giveUp()
-			gaveUp := make(chan error, 1)
-			go func() { gaveUp <- unlock(call, conn, key) }()
-			var request []byte
-			require.Eventually(t, func() bool {
-				request = append(request, link.take(true)...)
-				return strings.Contains(string(request), string(key))
-			}, testTimeout, time.Millisecond)
-			giveUp()
-			require.Error(t, <-gaveUp)
-			require.NoError(t, mutex.Lock(testContext(t)))
+				link.take(true)
+				call, giveUp := context.WithCancel(s.ctx)
+				defer giveUp()
+				gaveUp := make(chan error, 1)
+				go func() { gaveUp <- unlock(call, conn, key) }()
+				var request []byte
+				require.Eventually(t, func() bool {
+					request = append(request, link.take(true)...)
+					return strings.Contains(string(request), string(key))
+				}, testTimeout, time.Millisecond)
+				giveUp()
+				require.Error(t, <-gaveUp)
+				require.NoError(t, mutex.Lock(testContext(t)))
 
-			must(link.Conn.Write(request))(t)
-			time.Sleep(time.Second)
-			must(link.Conn.Write(link.take(false)))(t)
-			s.requireHeld(string(key))
+				must(link.Conn.Write(request))(t)
+				time.Sleep(time.Second)
+				must(link.Conn.Write(link.take(false)))(t)
+				s.requireHeld(string(key))
+			})
 		})
 	}
 }
 
 func TestARecipesUnlockOnItsWaySparesALockThatFindsItsKey(t *testing.T) {
-	t.Parallel()
 	for name, take := range map[string]recipe{"mutex": byMutex, "election": byElection} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newLockScene(t)
-			caller := s.lease()
-			session, key := s.session(s.healthy, caller), fmt.Sprintf("door/%x", caller)
-			require.NoError(t, take(testContext(t), session))
-			s.holdAppends()
-			soon, cancel := context.WithTimeout(s.ctx, time.Second)
-			defer cancel()
-			_, err := s.doomed.Txn(soon).Then(clientv3.OpDelete(key)).Commit()
-			require.Error(t, err)
-			require.NoError(t, take(testContext(t), session))
-			s.requireHeld(key)
+			bubbletest.Run(t, func(t *testing.T) {
+				s := newLockScene(t)
+				caller := s.lease()
+				session, key := s.session(s.healthy, caller), fmt.Sprintf("door/%x", caller)
+				require.NoError(t, take(testContext(t), session))
+				s.holdAppends()
+				soon, cancel := context.WithTimeout(s.ctx, time.Second)
+				defer cancel()
+				_, err := s.doomed.Txn(soon).Then(clientv3.OpDelete(key)).Commit()
+				require.Error(t, err)
+				require.NoError(t, take(testContext(t), session))
+				s.requireHeld(key)
+			})
 		})
 	}
 }

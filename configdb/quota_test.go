@@ -15,9 +15,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // docs/configdb.md: "A replica refuses a put or a new lease that would pass --quota."
@@ -65,23 +65,24 @@ func TestWritesAtTheSameMomentAtOneReplicaDoNotPassTheQuota(t *testing.T) {
 }
 
 func TestWritesThatAreGivenUpCountUntilTheyLand(t *testing.T) {
-	t.Parallel()
-	cluster, appends := switchyardtest.Start(t), new(sync.RWMutex)
-	log := cluster.Client(holdingAppends(appends)).Log(newLog(t, cluster.Client()).Name())
-	c := connect(t, serve(t, log, configdb.Config{QuotaBytes: 1 << 20, LogTimeout: testTimeout}))
-	appends.Lock()
-	for i := range 8 {
-		soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-		_, err := c.Put(soon, fmt.Sprint("k", i), strings.Repeat("x", 256<<10))
-		cancel()
-		assert.Error(t, err)
-	}
-	appends.Unlock()
-	must(c.Delete(testContext(t), "other"))(t)
-	require.LessOrEqual(t, must(c.Get(testContext(t), "k", clientv3.WithPrefix(), clientv3.WithCountOnly()))(t).Count, int64(3))
-	must(c.Delete(testContext(t), "k", clientv3.WithPrefix()))(t)
-	insist(t, func(ctx context.Context) (*clientv3.PutResponse, error) {
-		return c.Put(ctx, "k", strings.Repeat("x", 900<<10))
+	bubbletest.Run(t, func(t *testing.T) {
+		cluster, appends := bubbletest.Start(t), new(gate)
+		log := cluster.Client(holdingAppends(appends)).Log(newLog(t, cluster.Client()).Name())
+		c := connect(t, serve(t, log, configdb.Config{QuotaBytes: 1 << 20, LogTimeout: testTimeout}))
+		appends.Lock()
+		for i := range 8 {
+			soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			_, err := c.Put(soon, fmt.Sprint("k", i), strings.Repeat("x", 256<<10))
+			cancel()
+			assert.Error(t, err)
+		}
+		appends.Unlock()
+		must(c.Delete(testContext(t), "other"))(t)
+		require.LessOrEqual(t, must(c.Get(testContext(t), "k", clientv3.WithPrefix(), clientv3.WithCountOnly()))(t).Count, int64(3))
+		must(c.Delete(testContext(t), "k", clientv3.WithPrefix()))(t)
+		insist(t, func(ctx context.Context) (*clientv3.PutResponse, error) {
+			return c.Put(ctx, "k", strings.Repeat("x", 900<<10))
+		})
 	})
 }
 

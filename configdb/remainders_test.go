@@ -10,37 +10,38 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 )
 
 // The transaction takes its key as a recipe does, and also reads a revision.
 func TestALateLockThatAlsoNamesARevisionLeavesTheLockFree(t *testing.T) {
-	t.Parallel()
-	f := newFlight(t)
-	require.NoError(t, configdb.Upgrade(testContext(t), f.log))
-	lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
-	revision := must(f.quick.Put(testContext(t), "key", ""))(t).Header.Revision
-	key := fmt.Sprintf("door/%x", lease)
-	lock := func(ctx context.Context, c *clientv3.Client, value string) error {
-		_, err := c.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
-			Then(clientv3.OpPut(key, value, clientv3.WithLease(lease)), clientv3.OpGet("key", clientv3.WithRev(revision))).
-			Else(clientv3.OpGet(key)).Commit()
-		return err
-	}
-	attempt, giveUp := context.WithCancel(testContext(t))
-	defer giveUp()
-	wait := f.start(func() error { return lock(attempt, f.slow, "delayed") })
-	giveUp()
-	require.Error(t, wait())
-	require.NoError(t, lock(testContext(t), f.quick, "prompt"))
-	must(f.quick.Delete(testContext(t), key))(t)
-	f.land()
-	must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
-	require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "nobody holds the lock")
+	bubbletest.Run(t, func(t *testing.T) {
+		f := newFlight(t)
+		require.NoError(t, configdb.Upgrade(testContext(t), f.log))
+		lease := must(f.quick.Grant(testContext(t), 3600))(t).ID
+		revision := must(f.quick.Put(testContext(t), "key", ""))(t).Header.Revision
+		key := fmt.Sprintf("door/%x", lease)
+		lock := func(ctx context.Context, c *clientv3.Client, value string) error {
+			_, err := c.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
+				Then(clientv3.OpPut(key, value, clientv3.WithLease(lease)), clientv3.OpGet("key", clientv3.WithRev(revision))).
+				Else(clientv3.OpGet(key)).Commit()
+			return err
+		}
+		attempt, giveUp := context.WithCancel(testContext(t))
+		defer giveUp()
+		wait := f.start(func() error { return lock(attempt, f.slow, "delayed") })
+		giveUp()
+		require.Error(t, wait())
+		require.NoError(t, lock(testContext(t), f.quick, "prompt"))
+		must(f.quick.Delete(testContext(t), key))(t)
+		f.land()
+		must(f.slow.Put(testContext(t), "other", ""))(t) // That lands behind it.
+		require.Empty(t, must(f.quick.Get(testContext(t), key))(t).Kvs, "nobody holds the lock")
+	})
 }
 
 // These are the three kinds that go as attempts, even though a replica that knows none has reported.
 func TestASkipTurnsNoTransactionThatWasOnItsWayDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
 	for name, send := range map[string]func(f *flight, revision int64) (skip func()){
 		"a read that is compacted": func(f *flight, revision int64) func() {
 			skip := shiftLater(f.T, f.log, f.quick, shifts["down"])
@@ -72,10 +73,11 @@ func TestASkipTurnsNoTransactionThatWasOnItsWayDuringAnUpgrade(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFlight(t)
-			must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
-			f.requireUnchangedBy(send(f, must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision))
+			bubbletest.Run(t, func(t *testing.T) {
+				f := newFlight(t)
+				must(f.log.Append(testContext(t), []byte("\xffSR\x03"+`{"Name": "older"}`)))(t)
+				f.requireUnchangedBy(send(f, must(f.quick.Put(testContext(t), "key", "first"))(t).Header.Revision))
+			})
 		})
 	}
 }

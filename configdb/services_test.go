@@ -17,74 +17,77 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 func TestReplicasJoinAndLeaveTheListOfMembers(t *testing.T) {
-	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
-	c := connect(t, serve(t, log, configdb.Config{ClientURL: "http://a:2379", LogTimeout: time.Second}))
-	b, _ := serveDB(t, log, configdb.Config{ClientURL: "http://b:2379"})
-	await := func(want ...string) (ids map[string]uint64) {
-		require.Eventually(t, func() bool {
-			ids = map[string]uint64{}
-			list, err := c.MemberList(ctx)
-			for i := 0; err == nil && i < len(list.Members); i++ {
-				ids[list.Members[i].ClientURLs[0]] = list.Members[i].ID
-			}
-			return len(ids) == len(want) && ids[want[0]] != 0
-		}, testTimeout, 10*time.Millisecond)
-		return ids
-	}
-	ids := await("http://b:2379", "http://a:2379")
-	require.Equal(t, min(ids["http://a:2379"], ids["http://b:2379"]), must(c.Status(ctx, c.Endpoints()[0]))(t).Leader)
-	require.Len(t, must(c.MemberRemove(ctx, ids["http://a:2379"]))(t).Members, 1)
-	await("http://a:2379", "http://b:2379") // It is alive, so it comes back.
-	b.Close()
-	await("http://a:2379")
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, log := testContext(t), newLog(t, bubbletest.Start(t).Client())
+		c := connect(t, serve(t, log, configdb.Config{ClientURL: "http://a:2379", LogTimeout: time.Second}))
+		b, _ := serveDB(t, log, configdb.Config{ClientURL: "http://b:2379"})
+		await := func(want ...string) (ids map[string]uint64) {
+			require.Eventually(t, func() bool {
+				ids = map[string]uint64{}
+				list, err := c.MemberList(ctx)
+				for i := 0; err == nil && i < len(list.Members); i++ {
+					ids[list.Members[i].ClientURLs[0]] = list.Members[i].ID
+				}
+				return len(ids) == len(want) && ids[want[0]] != 0
+			}, testTimeout, 10*time.Millisecond)
+			return ids
+		}
+		ids := await("http://b:2379", "http://a:2379")
+		require.Equal(t, min(ids["http://a:2379"], ids["http://b:2379"]), must(c.Status(ctx, c.Endpoints()[0]))(t).Leader)
+		require.Len(t, must(c.MemberRemove(ctx, ids["http://a:2379"]))(t).Members, 1)
+		await("http://a:2379", "http://b:2379") // It is alive, so it comes back.
+		b.Close()
+		await("http://a:2379")
+	})
 }
 
 func TestTheLockAndElectionServices(t *testing.T) {
-	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
-	a, b := connect(t, serve(t, log, configdb.Config{})), connect(t, serve(t, log, configdb.Config{}))
-	lease := func(c *clientv3.Client) int64 { return int64(must(c.Grant(ctx, 600))(t).ID) }
-	first, second := lease(a), lease(b)
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, log := testContext(t), newLog(t, bubbletest.Start(t).Client())
+		a, b := connect(t, serve(t, log, configdb.Config{})), connect(t, serve(t, log, configdb.Config{}))
+		lease := func(c *clientv3.Client) int64 { return int64(must(c.Grant(ctx, 600))(t).ID) }
+		first, second := lease(a), lease(b)
 
-	lockA, lockB := v3lockpb.NewLockClient(a.ActiveConnection()), v3lockpb.NewLockClient(b.ActiveConnection())
-	held := must(lockA.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: first}))(t)
-	taken := make(chan error, 1)
-	awaitKeys := func(lease, want int64) {
-		require.Eventually(t, func() bool {
-			return must(a.Get(ctx, fmt.Sprintf("door/%x#", lease), clientv3.WithPrefix()))(t).Count == want
-		}, testTimeout, time.Millisecond)
-	}
-	wait := func(ctx context.Context, lease int64) {
-		go func() {
-			_, err := lockB.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: lease})
-			taken <- err
-		}()
-		awaitKeys(lease, 1)
-	}
-	attempt, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	impatient := lease(b)
-	wait(attempt, impatient)
-	time.Sleep(200 * time.Millisecond)
-	giveUp()
-	require.Error(t, <-taken)
-	awaitKeys(impatient, 0)
-	wait(ctx, second)
-	must(lockA.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))(t)
-	require.NoError(t, <-taken)
+		lockA, lockB := v3lockpb.NewLockClient(a.ActiveConnection()), v3lockpb.NewLockClient(b.ActiveConnection())
+		held := must(lockA.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: first}))(t)
+		taken := make(chan error, 1)
+		awaitKeys := func(lease, want int64) {
+			require.Eventually(t, func() bool {
+				return must(a.Get(ctx, fmt.Sprintf("door/%x#", lease), clientv3.WithPrefix()))(t).Count == want
+			}, testTimeout, time.Millisecond)
+		}
+		wait := func(ctx context.Context, lease int64) {
+			go func() {
+				_, err := lockB.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("door"), Lease: lease})
+				taken <- err
+			}()
+			awaitKeys(lease, 1)
+		}
+		attempt, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		impatient := lease(b)
+		wait(attempt, impatient)
+		time.Sleep(200 * time.Millisecond)
+		giveUp()
+		require.Error(t, <-taken)
+		awaitKeys(impatient, 0)
+		wait(ctx, second)
+		must(lockA.Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))(t)
+		require.NoError(t, <-taken)
 
-	electA, electB := v3electionpb.NewElectionClient(a.ActiveConnection()), v3electionpb.NewElectionClient(b.ActiveConnection())
-	won := must(electA.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("chair"), Lease: first, Value: []byte("a")}))(t)
-	news := must(electB.Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("chair")}))(t)
-	require.Equal(t, "a", string(must(news.Recv())(t).Kv.Value))
-	must(electA.Resign(ctx, &v3electionpb.ResignRequest{Leader: won.Leader}))(t)
-	must(electB.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("chair"), Lease: second, Value: []byte("b")}))(t)
-	require.Equal(t, "b", string(must(news.Recv())(t).Kv.Value))
+		electA, electB := v3electionpb.NewElectionClient(a.ActiveConnection()), v3electionpb.NewElectionClient(b.ActiveConnection())
+		won := must(electA.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("chair"), Lease: first, Value: []byte("a")}))(t)
+		news := must(electB.Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("chair")}))(t)
+		require.Equal(t, "a", string(must(news.Recv())(t).Kv.Value))
+		must(electA.Resign(ctx, &v3electionpb.ResignRequest{Leader: won.Leader}))(t)
+		must(electB.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("chair"), Lease: second, Value: []byte("b")}))(t)
+		require.Equal(t, "b", string(must(news.Recv())(t).Kv.Value))
+	})
 }
 
 func TestHTTP(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob/blobtest"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/replica"
@@ -76,21 +77,22 @@ func TestOneTransactionDoesNotStopEveryReplica(t *testing.T) {
 }
 
 func TestAWriteMayNotGoThroughALargeDatabaseHundredsOfTimes(t *testing.T) {
-	t.Parallel()
-	c := connect(t, serve(t, newLog(t, startCluster(t)), configdb.Config{LogTimeout: testTimeout}))
-	for i := range 130 {
-		var puts []clientv3.Op
-		for j := range 128 {
-			puts = append(puts, clientv3.OpPut(fmt.Sprint("route/", i, "/", j), ""))
+	bubbletest.Run(t, func(t *testing.T) {
+		c := connect(t, serve(t, newLog(t, bubbletest.Start(t).Client()), configdb.Config{LogTimeout: testTimeout}))
+		for i := range 130 {
+			var puts []clientv3.Op
+			for j := range 128 {
+				puts = append(puts, clientv3.OpPut(fmt.Sprint("route/", i, "/", j), ""))
+			}
+			must(c.Txn(testContext(t)).Then(puts...).Commit())(t)
 		}
-		must(c.Txn(testContext(t)).Then(puts...).Commit())(t)
-	}
-	scan := func(times int) error {
-		compares := slices.Repeat([]clientv3.Cmp{clientv3.Compare(clientv3.Version("route/").WithPrefix(), ">", 0)}, times/2)
-		counts := slices.Repeat([]clientv3.Op{clientv3.OpGet("route/", clientv3.WithPrefix(), clientv3.WithCountOnly())}, times/2)
-		_, err := c.Txn(testContext(t)).If(compares...).Then(append(counts, clientv3.OpPut("key", ""))...).Commit()
-		return err
-	}
-	require.NoError(t, scan(8))
-	require.ErrorContains(t, scan(254), "split it")
+		scan := func(times int) error {
+			compares := slices.Repeat([]clientv3.Cmp{clientv3.Compare(clientv3.Version("route/").WithPrefix(), ">", 0)}, times/2)
+			counts := slices.Repeat([]clientv3.Op{clientv3.OpGet("route/", clientv3.WithPrefix(), clientv3.WithCountOnly())}, times/2)
+			_, err := c.Txn(testContext(t)).If(compares...).Then(append(counts, clientv3.OpPut("key", ""))...).Commit()
+			return err
+		}
+		require.NoError(t, scan(8))
+		require.ErrorContains(t, scan(254), "split it")
+	})
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -198,132 +199,136 @@ func TestALossOfOtherKeysChangesNoComparisonOfRevisions(t *testing.T) {
 
 // A take and an unlock have been given up, and were void when they landed.
 func TestASkipOfOtherKeysRevivesNoLockCallThatWasVoid(t *testing.T) {
-	t.Parallel()
 	for name, shift := range shifts {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newLockScene(t)
-			caller := s.lease()
-			skip := shiftLater(t, s.log, s.healthy, shift)
-			session, doomed := s.session(s.healthy, caller), s.session(s.doomed, caller)
-			gate := concurrency.NewMutex(session, "gate")
-			require.NoError(t, gate.Lock(testContext(t)))
-			contents(t, s.doomed)
+			bubbletest.Run(t, func(t *testing.T) {
+				s := newLockScene(t)
+				caller := s.lease()
+				skip := shiftLater(t, s.log, s.healthy, shift)
+				session, doomed := s.session(s.healthy, caller), s.session(s.doomed, caller)
+				gate := concurrency.NewMutex(session, "gate")
+				require.NoError(t, gate.Lock(testContext(t)))
+				contents(t, s.doomed)
 
-			s.holdAppends()
-			for _, call := range []func(context.Context) error{
-				func(ctx context.Context) error { return byMutex(ctx, doomed) },
-				func(ctx context.Context) error {
-					_, err := pb.NewKVClient(s.doomed.ActiveConnection()).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(gate.Key())})
-					return err
-				},
-			} {
-				soon, cancel := context.WithTimeout(s.ctx, 500*time.Millisecond)
-				require.Error(t, call(soon))
-				cancel()
-			}
-			require.NoError(t, gate.Lock(testContext(t)))
-			door := concurrency.NewMutex(session, "door")
-			require.NoError(t, door.Lock(testContext(t)))
-			require.NoError(t, door.Unlock(testContext(t)))
-			s.settle()
-			before := contents(t, s.healthy)
-			require.Equal(t, gate.Key()+"=, version 2", before[0])
-			require.Len(t, before, 2) // The other is that of settle.
-			skip()
-			require.Equal(t, before, contents(t, s.healthy))
+				s.holdAppends()
+				for _, call := range []func(context.Context) error{
+					func(ctx context.Context) error { return byMutex(ctx, doomed) },
+					func(ctx context.Context) error {
+						_, err := pb.NewKVClient(s.doomed.ActiveConnection()).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(gate.Key())})
+						return err
+					},
+				} {
+					soon, cancel := context.WithTimeout(s.ctx, 500*time.Millisecond)
+					require.Error(t, call(soon))
+					cancel()
+				}
+				require.NoError(t, gate.Lock(testContext(t)))
+				door := concurrency.NewMutex(session, "door")
+				require.NoError(t, door.Lock(testContext(t)))
+				require.NoError(t, door.Unlock(testContext(t)))
+				s.settle()
+				before := contents(t, s.healthy)
+				require.Equal(t, gate.Key()+"=, version 2", before[0])
+				require.Len(t, before, 2) // The other is that of settle.
+				skip()
+				require.Equal(t, before, contents(t, s.healthy))
+			})
 		})
 	}
 }
 
 // The first correction leaves the key where it is, and after the second skip it moves it.
 func TestAComparisonOnItsWayDuringASkipKeepsItsOutcomeAtTheNext(t *testing.T) {
-	t.Parallel()
-	s := newLockScene(t)
-	skipEarlier := shiftLater(t, s.log, s.healthy, shifts["down"])
-	revision := must(s.healthy.Put(testContext(t), "key", "first"))(t).Header.Revision
-	skipLater := shiftLater(t, s.log, s.healthy, shifts["down"])
-	contents(t, s.doomed)
+	bubbletest.Run(t, func(t *testing.T) {
+		s := newLockScene(t)
+		skipEarlier := shiftLater(t, s.log, s.healthy, shifts["down"])
+		revision := must(s.healthy.Put(testContext(t), "key", "first"))(t).Header.Revision
+		skipLater := shiftLater(t, s.log, s.healthy, shifts["down"])
+		contents(t, s.doomed)
 
-	s.holdAppends()
-	soon, cancel := context.WithTimeout(s.ctx, 500*time.Millisecond)
-	defer cancel()
-	_, err := s.doomed.Txn(soon).If(clientv3.Compare(clientv3.ModRevision("key"), "<", revision+1)).Then(clientv3.OpDelete("key")).Commit()
-	require.Error(t, err)
-	skipLater()
-	s.settle()
-	require.Len(t, contents(t, s.healthy), 2, "it has had no effect")
-	before := contents(t, s.healthy)
-	skipEarlier()
-	require.Equal(t, before, contents(t, s.healthy))
+		s.holdAppends()
+		soon, cancel := context.WithTimeout(s.ctx, 500*time.Millisecond)
+		defer cancel()
+		_, err := s.doomed.Txn(soon).If(clientv3.Compare(clientv3.ModRevision("key"), "<", revision+1)).Then(clientv3.OpDelete("key")).Commit()
+		require.Error(t, err)
+		skipLater()
+		s.settle()
+		require.Len(t, contents(t, s.healthy), 2, "it has had no effect")
+		before := contents(t, s.healthy)
+		skipEarlier()
+		require.Equal(t, before, contents(t, s.healthy))
 
-	// Nor does it have any once both skips are taken back.
-	for e, err := range s.log.Read(testContext(t)) {
-		if require.NoError(t, err); bytes.HasPrefix(e.Data, []byte("\xffSR\x05")) {
-			must(replica.Skip(testContext(t), s.log, e.Position, e.Position+1))(t)
+		// Nor does it have any once both skips are taken back.
+		for e, err := range s.log.Read(testContext(t)) {
+			if require.NoError(t, err); bytes.HasPrefix(e.Data, []byte("\xffSR\x05")) {
+				must(replica.Skip(testContext(t), s.log, e.Position, e.Position+1))(t)
+			}
 		}
-	}
-	require.Equal(t, before, contents(t, s.healthy))
-	require.EqualValues(t, 2, must(s.healthy.Get(testContext(t), "shift0"))(t).Kvs[0].Version)
+		require.Equal(t, before, contents(t, s.healthy))
+		require.EqualValues(t, 2, must(s.healthy.Get(testContext(t), "shift0"))(t).Kvs[0].Version)
+	})
 }
 
 // The replica has applied nothing since its snapshot, so only that tells it its position.
 func TestAComparisonProposedJustAfterARestoreSurvivesASkip(t *testing.T) {
-	t.Parallel()
-	log, dir := newLog(t, startCluster(t)), t.TempDir()
-	config := configdb.Config{LogTimeout: testTimeout}
-	db, endpoint := serveDB(t, log, config)
-	c := connect(t, endpoint)
-	skip := shiftLater(t, log, c, shifts["down"])
-	must(c.Put(testContext(t), "key", "first"))(t)
-	revision := must(c.Put(testContext(t), "other", ""))(t).Header.Revision - 1
+	bubbletest.Run(t, func(t *testing.T) {
+		log, dir := newLog(t, bubbletest.Start(t).Client()), t.TempDir()
+		config := configdb.Config{LogTimeout: testTimeout}
+		db, endpoint := serveDB(t, log, config)
+		c := connect(t, endpoint)
+		skip := shiftLater(t, log, c, shifts["down"])
+		must(c.Put(testContext(t), "key", "first"))(t)
+		revision := must(c.Put(testContext(t), "other", ""))(t).Header.Revision - 1
 
-	config.Replica = replica.Config{Snapshots: blob.Directory(dir), SnapshotBytes: 1, ReportInterval: 50 * time.Millisecond}
-	writer, _ := serveDB(t, log, config)
-	require.Eventually(t, func() bool { return len(must(filepath.Glob(filepath.Join(dir, "snapshot-*")))(t)) > 0 }, testTimeout, time.Millisecond)
-	writer.Close()
-	restored, endpoint := serveDB(t, log, config)
-	require.Equal(t, 1, restored.Status().Restores)
-	swap := connect(t, endpoint).Txn(testContext(t)).If(clientv3.Compare(clientv3.ModRevision("key"), "<", revision)).Then(clientv3.OpPut("key", "second"))
-	require.False(t, must(swap.Commit())(t).Succeeded)
-	swap = connect(t, endpoint).Txn(testContext(t)).If(clientv3.Compare(clientv3.ModRevision("key"), "=", revision)).Then(clientv3.OpPut("key", "third"))
-	require.True(t, must(swap.Commit())(t).Succeeded)
-	skip()
-	require.Equal(t, []string{"key=third, version 2", "other=, version 1"}, contents(t, c))
-	require.NoError(t, db.Err())
+		config.Replica = replica.Config{Snapshots: blob.Directory(dir), SnapshotBytes: 1, ReportInterval: 50 * time.Millisecond}
+		writer, _ := serveDB(t, log, config)
+		require.Eventually(t, func() bool { return len(must(filepath.Glob(filepath.Join(dir, "snapshot-*")))(t)) > 0 }, testTimeout, time.Millisecond)
+		writer.Close()
+		restored, endpoint := serveDB(t, log, config)
+		require.Equal(t, 1, restored.Status().Restores)
+		swap := connect(t, endpoint).Txn(testContext(t)).If(clientv3.Compare(clientv3.ModRevision("key"), "<", revision)).Then(clientv3.OpPut("key", "second"))
+		require.False(t, must(swap.Commit())(t).Succeeded)
+		swap = connect(t, endpoint).Txn(testContext(t)).If(clientv3.Compare(clientv3.ModRevision("key"), "=", revision)).Then(clientv3.OpPut("key", "third"))
+		require.True(t, must(swap.Commit())(t).Succeeded)
+		skip()
+		require.Equal(t, []string{"key=third, version 2", "other=, version 1"}, contents(t, c))
+		require.NoError(t, db.Err())
+	})
 }
 
 // 0.1.0 proposed a transaction as it came, so a replay without an earlier write would undo it.
 func TestASkipBeforeAComparisonWithoutAStampWaitsForTheOperator(t *testing.T) {
-	t.Parallel()
-	log := newLog(t, startCluster(t))
-	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
-	from, to := positionsOf(t, log, c, clientv3.OpPut("shift0", ""))
-	revision := must(c.Put(testContext(t), "key", "first"))(t).Header.Revision
-	swap := must(proto.Marshal(&pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: []byte("key"), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("key"), Value: []byte("second")}}}},
-	}))(t)
-	must(log.Append(testContext(t), slices.Concat([]byte("\xffSR\x01"), make([]byte, 16), []byte{3}, swap)))(t)
-	before := contents(t, c)
-	must(replica.Skip(testContext(t), log, from, to))(t)
-	takeBack(t, log, requireAsked(t, log, c, fmt.Sprintf(`if mod("key") = %d then put "key" else nothing`, revision)))
-	require.Equal(t, before, contents(t, c))
+	bubbletest.Run(t, func(t *testing.T) {
+		log := newLog(t, bubbletest.Start(t).Client())
+		c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+		from, to := positionsOf(t, log, c, clientv3.OpPut("shift0", ""))
+		revision := must(c.Put(testContext(t), "key", "first"))(t).Header.Revision
+		swap := must(proto.Marshal(&pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: []byte("key"), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("key"), Value: []byte("second")}}}},
+		}))(t)
+		must(log.Append(testContext(t), slices.Concat([]byte("\xffSR\x01"), make([]byte, 16), []byte{3}, swap)))(t)
+		before := contents(t, c)
+		must(replica.Skip(testContext(t), log, from, to))(t)
+		takeBack(t, log, requireAsked(t, log, c, fmt.Sprintf(`if mod("key") = %d then put "key" else nothing`, revision)))
+		require.Equal(t, before, contents(t, c))
+	})
 }
 
 // The transaction has its stamp, but the correction of 0.1.0 is not dated, so the replay does not read it.
 func TestAnUndatedSkipWaitsForTheOperator(t *testing.T) {
-	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
-	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
-	from := must(log.Tail(ctx))(t)
-	must(c.Put(ctx, "shift0", ""))(t)
-	to := must(log.Tail(ctx))(t)
-	revision := must(c.Put(ctx, "key", "first"))(t).Header.Revision
-	swap := c.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("key"), "=", revision)).Then(clientv3.OpPut("key", "second"))
-	require.True(t, must(swap.Commit())(t).Succeeded)
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, log := testContext(t), newLog(t, bubbletest.Start(t).Client())
+		c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+		from := must(log.Tail(ctx))(t)
+		must(c.Put(ctx, "shift0", ""))(t)
+		to := must(log.Tail(ctx))(t)
+		revision := must(c.Put(ctx, "key", "first"))(t).Header.Revision
+		swap := c.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("key"), "=", revision)).Then(clientv3.OpPut("key", "second"))
+		require.True(t, must(swap.Commit())(t).Succeeded)
 
-	must(log.Append(ctx, fmt.Appendf(nil, "\xffSR\x05"+`{"Omit":[{"From":%d,"To":%d}],"MadeAt":%d}`, from, to, must(log.Tail(ctx))(t))))(t)
-	takeBack(t, log, requireAsked(t, log, c, fmt.Sprintf(`if mod("key") = %d then put "key" else nothing`, revision)))
-	require.Equal(t, []string{"key=second, version 2"}, contents(t, c))
+		must(log.Append(ctx, fmt.Appendf(nil, "\xffSR\x05"+`{"Omit":[{"From":%d,"To":%d}],"MadeAt":%d}`, from, to, must(log.Tail(ctx))(t))))(t)
+		takeBack(t, log, requireAsked(t, log, c, fmt.Sprintf(`if mod("key") = %d then put "key" else nothing`, revision)))
+		require.Equal(t, []string{"key=second, version 2"}, contents(t, c))
+	})
 }

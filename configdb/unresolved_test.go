@@ -3,7 +3,6 @@ package configdb
 import (
 	"context"
 	"log/slog"
-	"net"
 	"testing"
 	"time"
 
@@ -18,22 +17,21 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // newDatabase returns a function that starts one more replica of it.
 func newDatabase(ctx context.Context, t *testing.T) func() (*DB, *clientv3.Client) {
-	cluster := switchyardtest.Start(t).Client()
+	cluster := bubbletest.Start(t).Client()
 	require.NoError(t, cluster.CreateLog(ctx, "config", nil))
 	return func() (*DB, *clientv3.Client) {
 		db, err := Start(ctx, Config{Replica: replica.Config{Log: cluster.Log("config"), ReportInterval: 50 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}})
 		require.NoError(t, err)
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
+		listener := bubbletest.Listen(t)
 		server := db.NewServer()
 		go server.Serve(listener)
-		c, err := clientv3.New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop()})
+		c, err := clientv3.New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithContextDialer(bubbletest.Dial)}})
 		require.NoError(t, err)
 		t.Cleanup(func() { c.Close(); server.Stop(); db.Close() })
 		return db, c
@@ -49,78 +47,80 @@ func flipABit(t *testing.T, db *DB) {
 }
 
 func TestTwoReplicasThatDisagreeServeNothingUntilAThirdComes(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	start := newDatabase(ctx, t)
-	rightDB, right := start()
-	wrongDB, wrong := start()
-	watch := wrong.Watch(ctx, "other", clientv3.WithCreatedNotify())
-	<-watch
-	flipABit(t, wrongDB)
-	_, err := replica.Submit(ctx, rightDB.config.Replica.Log, expiryOf(nil)) // Any command calls for a check.
-	require.NoError(t, err)
-
-	resp := <-watch
-	require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted, "the watcher must list again, for it may have been sent wrong events")
-	for db, c := range map[*DB]*clientv3.Client{rightDB: right, wrongDB: wrong} {
-		require.Eventually(t, func() bool { return db.unhealthy() == replica.ErrTied.Error() }, time.Minute, time.Millisecond)
-		conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials())) // etcd's client would repeat each refused call 100 times.
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		start := newDatabase(ctx, t)
+		rightDB, right := start()
+		wrongDB, wrong := start()
+		watch := wrong.Watch(ctx, "other", clientv3.WithCreatedNotify())
+		<-watch
+		flipABit(t, wrongDB)
+		_, err := replica.Submit(ctx, rightDB.config.Replica.Log, expiryOf(nil)) // Any command calls for a check.
 		require.NoError(t, err)
-		t.Cleanup(func() { conn.Close() })
-		kv := pb.NewKVClient(conn)
-		for _, serializable := range []bool{false, true} {
-			_, err = kv.Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: serializable})
+
+		resp := <-watch
+		require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted, "the watcher must list again, for it may have been sent wrong events")
+		for db, c := range map[*DB]*clientv3.Client{rightDB: right, wrongDB: wrong} {
+			require.Eventually(t, func() bool { return db.unhealthy() == replica.ErrTied.Error() }, time.Minute, time.Millisecond)
+			conn, err := grpc.NewClient(c.Endpoints()[0], grpc.WithContextDialer(bubbletest.Dial), grpc.WithTransportCredentials(insecure.NewCredentials())) // etcd's client would repeat each refused call 100 times.
+			require.NoError(t, err)
+			t.Cleanup(func() { conn.Close() })
+			kv := pb.NewKVClient(conn)
+			for _, serializable := range []bool{false, true} {
+				_, err = kv.Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: serializable})
+				require.Equal(t, codes.Unavailable, status.Code(err))
+			}
+			_, err = kv.Put(ctx, &pb.PutRequest{Key: []byte("k")})
 			require.Equal(t, codes.Unavailable, status.Code(err))
 		}
-		_, err = kv.Put(ctx, &pb.PutRequest{Key: []byte("k")})
-		require.Equal(t, codes.Unavailable, status.Code(err))
-	}
 
-	start()
-	require.Eventually(t, func() bool { return rightDB.unhealthy() == "" && wrongDB.unhealthy() == replica.ErrDiverged.Error() }, time.Minute, time.Millisecond)
-	found, err := right.Get(ctx, "k")
-	require.NoError(t, err)
-	require.Empty(t, found.Kvs)
+		start()
+		require.Eventually(t, func() bool { return rightDB.unhealthy() == "" && wrongDB.unhealthy() == replica.ErrDiverged.Error() }, time.Minute, time.Millisecond)
+		found, err := right.Get(ctx, "k")
+		require.NoError(t, err)
+		require.Empty(t, found.Kvs)
+	})
 }
 
 func TestAnOutvotedReplicaServesNothing(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	start := newDatabase(ctx, t)
-	_, right := start()
-	start()
-	db, wrong := start()
-	watch := wrong.Watch(ctx, "other", clientv3.WithCreatedNotify())
-	<-watch
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		start := newDatabase(ctx, t)
+		_, right := start()
+		start()
+		db, wrong := start()
+		watch := wrong.Watch(ctx, "other", clientv3.WithCreatedNotify())
+		<-watch
 
-	flipABit(t, db)
-	_, err := right.Put(ctx, "later", "v")
-	require.NoError(t, err)
+		flipABit(t, db)
+		_, err := right.Put(ctx, "later", "v")
+		require.NoError(t, err)
 
-	resp := <-watch
-	require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted, "the watcher must list again, for it may have been sent wrong events")
-	conn := wrong.ActiveConnection()
-	for _, serializable := range []bool{false, true} {
-		_, err = pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: serializable})
+		resp := <-watch
+		require.ErrorIs(t, resp.Err(), rpctypes.ErrCompacted, "the watcher must list again, for it may have been sent wrong events")
+		conn := wrong.ActiveConnection()
+		for _, serializable := range []bool{false, true} {
+			_, err = pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: serializable})
+			require.ErrorContains(t, err, replica.ErrDiverged.Error())
+		}
+		_, err = pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("k")})
 		require.ErrorContains(t, err, replica.ErrDiverged.Error())
-	}
-	_, err = pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("k")})
-	require.ErrorContains(t, err, replica.ErrDiverged.Error())
-	stream, err := pb.NewWatchClient(conn).Watch(ctx)
-	require.NoError(t, err)
-	_, err = stream.Recv()
-	require.ErrorContains(t, err, replica.ErrDiverged.Error())
-	require.Eventually(t, func() bool {
-		resp, _ := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-		return resp.GetStatus() == grpc_health_v1.HealthCheckResponse_NOT_SERVING
-	}, time.Minute, 10*time.Millisecond)
-
-	for c, want := range map[*clientv3.Client]int{wrong: 1, right: 0} {
+		stream, err := pb.NewWatchClient(conn).Watch(ctx)
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.ErrorContains(t, err, replica.ErrDiverged.Error())
 		require.Eventually(t, func() bool {
-			alarms, err := c.AlarmList(ctx)
-			return err == nil && len(alarms.Alarms) == want
+			resp, _ := grpc_health_v1.NewHealthClient(conn).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+			return resp.GetStatus() == grpc_health_v1.HealthCheckResponse_NOT_SERVING
 		}, time.Minute, 10*time.Millisecond)
-	}
+
+		for c, want := range map[*clientv3.Client]int{wrong: 1, right: 0} {
+			require.Eventually(t, func() bool {
+				alarms, err := c.AlarmList(ctx)
+				return err == nil && len(alarms.Alarms) == want
+			}, time.Minute, 10*time.Millisecond)
+		}
+	})
 }

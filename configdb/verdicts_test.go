@@ -15,6 +15,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 	"github.com/switchyard-log/switchyard/replica"
 )
@@ -58,61 +59,63 @@ func positionsOf(t *testing.T, log *client.Log, c *clientv3.Client, op clientv3.
 }
 
 func TestEveryCommandWhoseVerdictDependsOnTheStateIsListed(t *testing.T) {
-	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
-	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
-	must(c.Txn(ctx).If(clientv3.Compare(clientv3.Version("earlier"), "=", 0)).Then(clientv3.OpPut("earlier", "")).Commit())(t)
-	from, to := positionsOf(t, log, c, clientv3.OpPut("frozen", "secret"))
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, log := testContext(t), newLog(t, bubbletest.Start(t).Client())
+		c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+		must(c.Txn(ctx).If(clientv3.Compare(clientv3.Version("earlier"), "=", 0)).Then(clientv3.OpPut("earlier", "")).Commit())(t)
+		from, to := positionsOf(t, log, c, clientv3.OpPut("frozen", "secret"))
 
-	unfrozen := []clientv3.Cmp{clientv3.Compare(clientv3.Version("frozen"), "=", 0)}
-	txn := func(compares []clientv3.Cmp, ops ...clientv3.Op) clientv3.Op {
-		return clientv3.OpTxn(compares, ops, nil)
-	}
-	leases := pb.NewLeaseClient(c.ActiveConnection())
-	must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 0xa, TTL: 3600}))(t)
-	doAll(t, c, []clientv3.Op{
-		clientv3.OpPut("plain", ""), clientv3.OpDelete("plain"), txn(nil, clientv3.OpPut("plain", ""), clientv3.OpGet("frozen")),
-		txn(unfrozen, clientv3.OpPut("answered-failed", "")),
-		txn([]clientv3.Cmp{clientv3.Compare(clientv3.Value("frozen"), "=", "secret")}, clientv3.OpPut("answered-succeeded", "")),
-		txn(nil, txn(unfrozen, clientv3.OpDelete("plain"))),
-		txn(nil, clientv3.OpGet("frozen", clientv3.WithRev(2)), clientv3.OpPut("plain", "")),
-		clientv3.OpPut("leased", "", clientv3.WithLease(0xa)),
-		clientv3.OpPut("frozen", "", clientv3.WithIgnoreValue()),
-		clientv3.OpPut("xlarge", strings.Repeat("x", 1<<20)),
+		unfrozen := []clientv3.Cmp{clientv3.Compare(clientv3.Version("frozen"), "=", 0)}
+		txn := func(compares []clientv3.Cmp, ops ...clientv3.Op) clientv3.Op {
+			return clientv3.OpTxn(compares, ops, nil)
+		}
+		leases := pb.NewLeaseClient(c.ActiveConnection())
+		must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: 0xa, TTL: 3600}))(t)
+		doAll(t, c, []clientv3.Op{
+			clientv3.OpPut("plain", ""), clientv3.OpDelete("plain"), txn(nil, clientv3.OpPut("plain", ""), clientv3.OpGet("frozen")),
+			txn(unfrozen, clientv3.OpPut("answered-failed", "")),
+			txn([]clientv3.Cmp{clientv3.Compare(clientv3.Value("frozen"), "=", "secret")}, clientv3.OpPut("answered-succeeded", "")),
+			txn(nil, txn(unfrozen, clientv3.OpDelete("plain"))),
+			txn(nil, clientv3.OpGet("frozen", clientv3.WithRev(2)), clientv3.OpPut("plain", "")),
+			clientv3.OpPut("leased", "", clientv3.WithLease(0xa)),
+			clientv3.OpPut("frozen", "", clientv3.WithIgnoreValue()),
+			clientv3.OpPut("xlarge", strings.Repeat("x", 1<<20)),
+		})
+		must(c.Compact(ctx, 2))(t)
+		must(c.KeepAliveOnce(ctx, 0xa))(t)
+		must(c.Revoke(ctx, 0xa))(t)
+		before := contents(t, c)
+		listed := []string{
+			`grant lease a`,
+			`if version("frozen") = 0 then put "answered-failed" else nothing`,
+			`if value("frozen") = (6 bytes) then put "answered-succeeded" else nothing`,
+			`(if version("frozen") = 0 then delete "plain" else nothing)`,
+			`get "frozen", put "plain"`,
+			`put "leased" with lease a`,
+			`put "frozen" again`,
+			`run a large request, whose parts are in earlier entries`,
+			`renew lease a`,
+			`revoke lease a`,
+		}
+
+		must(replica.Skip(ctx, log, from, to))(t)
+		takeBack(t, log, requireAsked(t, log, c, listed...))
+		require.Equal(t, before, contents(t, c))
+
+		must(replica.Skip(ctx, log, from, to))(t)
+		require.NoError(t, requireAsked(t, log, c, listed...).Accept(ctx))
+		require.Equal(t, []string{"earlier=, version 1", "answered-failed=, version 1", "plain=, version 1"}, contents(t, c))
 	})
-	must(c.Compact(ctx, 2))(t)
-	must(c.KeepAliveOnce(ctx, 0xa))(t)
-	must(c.Revoke(ctx, 0xa))(t)
-	before := contents(t, c)
-	listed := []string{
-		`grant lease a`,
-		`if version("frozen") = 0 then put "answered-failed" else nothing`,
-		`if value("frozen") = (6 bytes) then put "answered-succeeded" else nothing`,
-		`(if version("frozen") = 0 then delete "plain" else nothing)`,
-		`get "frozen", put "plain"`,
-		`put "leased" with lease a`,
-		`put "frozen" again`,
-		`run a large request, whose parts are in earlier entries`,
-		`renew lease a`,
-		`revoke lease a`,
-	}
-
-	must(replica.Skip(ctx, log, from, to))(t)
-	takeBack(t, log, requireAsked(t, log, c, listed...))
-	require.Equal(t, before, contents(t, c))
-
-	must(replica.Skip(ctx, log, from, to))(t)
-	require.NoError(t, requireAsked(t, log, c, listed...).Accept(ctx))
-	require.Equal(t, []string{"earlier=, version 1", "answered-failed=, version 1", "plain=, version 1"}, contents(t, c))
 }
 
 func TestASkipBeforePlainWritesNeedsNoOperator(t *testing.T) {
-	t.Parallel()
-	log := newLog(t, startCluster(t))
-	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
-	doAll(t, c, []clientv3.Op{clientv3.OpPut("first", "")})
-	from, to := positionsOf(t, log, c, clientv3.OpPut("mistake", ""))
-	doAll(t, c, []clientv3.Op{clientv3.OpPut("last", ""), clientv3.OpDelete("first")})
-	must(replica.Skip(testContext(t), log, from, to))(t)
-	require.Equal(t, []string{"last=, version 1"}, contents(t, c))
+	bubbletest.Run(t, func(t *testing.T) {
+		log := newLog(t, bubbletest.Start(t).Client())
+		c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+		doAll(t, c, []clientv3.Op{clientv3.OpPut("first", "")})
+		from, to := positionsOf(t, log, c, clientv3.OpPut("mistake", ""))
+		doAll(t, c, []clientv3.Op{clientv3.OpPut("last", ""), clientv3.OpDelete("first")})
+		must(replica.Skip(testContext(t), log, from, to))(t)
+		require.Equal(t, []string{"last=, version 1"}, contents(t, c))
+	})
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 const refused, opTake, opAttempt, opUpgrade, opStampedTake = 0, 15, 16, 17, 18
@@ -50,60 +50,64 @@ func newOlderLog(t *testing.T, c *client.Client) *client.Log {
 }
 
 func TestANewDatabaseBeginsAtTheNewestVersionUnlessItsClusterCanGoBack(t *testing.T) {
-	t.Parallel()
-	cluster, config := switchyardtest.Start(t), configdb.Config{LogTimeout: testTimeout}
-	log := newLog(t, cluster.Client())
-	require.EqualValues(t, opStampedTake, opOfATake(t, log, connect(t, serve(t, log, config))))
+	bubbletest.Run(t, func(t *testing.T) {
+		cluster, config := bubbletest.Start(t), configdb.Config{LogTimeout: testTimeout}
+		log := newLog(t, cluster.Client())
+		require.EqualValues(t, opStampedTake, opOfATake(t, log, connect(t, serve(t, log, config))))
 
-	unconfirmed := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-		err := call(ctx, method, req, reply, conn, opts...)
-		if identity, ok := reply.(*api.IdentifyResponse); ok {
-			identity.ClusterVersion = 1
-		}
-		return err
+		unconfirmed := grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+			err := call(ctx, method, req, reply, conn, opts...)
+			if identity, ok := reply.(*api.IdentifyResponse); ok {
+				identity.ClusterVersion = 1
+			}
+			return err
+		})
+		log = newLog(t, cluster.Client(client.WithDialOptions(unconfirmed)))
+		require.EqualValues(t, refused, opOfATake(t, log, connect(t, serve(t, log, config))))
 	})
-	log = newLog(t, cluster.Client(client.WithDialOptions(unconfirmed)))
-	require.EqualValues(t, refused, opOfATake(t, log, connect(t, serve(t, log, config))))
 }
 
 func TestNewCommandsWaitForTheVersionWhichASnapshotKeeps(t *testing.T) {
-	t.Parallel()
-	log, dir := newOlderLog(t, startCluster(t)), t.TempDir()
-	config := configdb.Config{LogTimeout: testTimeout}
-	c := connect(t, serve(t, log, config))
-	require.EqualValues(t, refused, opOfATake(t, log, c))
-	require.NoError(t, configdb.Upgrade(testContext(t), log))
-	require.EqualValues(t, opStampedTake, opOfATake(t, log, c))
+	bubbletest.Run(t, func(t *testing.T) {
+		log, dir := newOlderLog(t, bubbletest.Start(t).Client()), t.TempDir()
+		config := configdb.Config{LogTimeout: testTimeout}
+		c := connect(t, serve(t, log, config))
+		require.EqualValues(t, refused, opOfATake(t, log, c))
+		require.NoError(t, configdb.Upgrade(testContext(t), log))
+		require.EqualValues(t, opStampedTake, opOfATake(t, log, c))
 
-	config.Replica = replica.Config{Snapshots: blob.Directory(dir), SnapshotBytes: 1, ReportInterval: 50 * time.Millisecond}
-	writer, _ := serveDB(t, log, config)
-	require.Eventually(t, func() bool { return len(must(filepath.Glob(filepath.Join(dir, "snapshot-*")))(t)) > 0 }, testTimeout, time.Millisecond)
-	writer.Close()
-	restored, endpoint := serveDB(t, log, config)
-	require.Equal(t, 1, restored.Status().Restores)
-	require.EqualValues(t, opStampedTake, opOfATake(t, log, connect(t, endpoint)))
+		config.Replica = replica.Config{Snapshots: blob.Directory(dir), SnapshotBytes: 1, ReportInterval: 50 * time.Millisecond}
+		writer, _ := serveDB(t, log, config)
+		require.Eventually(t, func() bool { return len(must(filepath.Glob(filepath.Join(dir, "snapshot-*")))(t)) > 0 }, testTimeout, time.Millisecond)
+		writer.Close()
+		restored, endpoint := serveDB(t, log, config)
+		require.Equal(t, 1, restored.Status().Restores)
+		require.EqualValues(t, opStampedTake, opOfATake(t, log, connect(t, endpoint)))
+	})
 }
 
 func TestAReplicaRaisesTheVersionAgainIfThatEntryIsLeftOut(t *testing.T) {
-	t.Parallel()
-	ctx, log := testContext(t), newLog(t, startCluster(t))
-	require.NoError(t, configdb.Upgrade(ctx, log))
-	c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
-	contents(t, c)
-	consentToAll(t, log)
-	correction := must(replica.Skip(ctx, log, 0, 1))(t)
-	for e, err := range log.Read(ctx, client.From(correction), client.Follow()) {
-		if require.NoError(t, err); bytes.HasPrefix(e.Data, []byte("\xffSR\x01")) && e.Data[20] == opUpgrade {
-			break
+	bubbletest.Run(t, func(t *testing.T) {
+		ctx, log := testContext(t), newLog(t, bubbletest.Start(t).Client())
+		require.NoError(t, configdb.Upgrade(ctx, log))
+		c := connect(t, serve(t, log, configdb.Config{LogTimeout: testTimeout}))
+		contents(t, c)
+		consentToAll(t, log)
+		correction := must(replica.Skip(ctx, log, 0, 1))(t)
+		for e, err := range log.Read(ctx, client.From(correction), client.Follow()) {
+			if require.NoError(t, err); bytes.HasPrefix(e.Data, []byte("\xffSR\x01")) && e.Data[20] == opUpgrade {
+				break
+			}
 		}
-	}
-	require.EqualValues(t, opStampedTake, opOfATake(t, log, c))
+		require.EqualValues(t, opStampedTake, opOfATake(t, log, c))
+	})
 }
 
 func TestAReplicaStopsAtAVersionThatItDoesNotKnow(t *testing.T) {
-	t.Parallel()
-	log := newLog(t, startCluster(t))
-	must(replica.Submit(testContext(t), log, []byte{opUpgrade, configdb.Version + 1, 0, 0, 0, 0, 0, 0, 0}))(t)
-	_, err := configdb.Start(testContext(t), configdb.Config{Replica: replica.Config{Log: log}})
-	require.ErrorContains(t, err, "needs a newer version")
+	bubbletest.Run(t, func(t *testing.T) {
+		log := newLog(t, bubbletest.Start(t).Client())
+		must(replica.Submit(testContext(t), log, []byte{opUpgrade, configdb.Version + 1, 0, 0, 0, 0, 0, 0, 0}))(t)
+		_, err := configdb.Start(testContext(t), configdb.Config{Replica: replica.Config{Log: log}})
+		require.ErrorContains(t, err, "needs a newer version")
+	})
 }
