@@ -8,9 +8,9 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/internal/logcopy"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // standbyOf copies a log to a standby, whose copier then stops.
@@ -39,50 +39,52 @@ func (db *database) standbyOf(source *client.Log, name string) *client.Log {
 }
 
 func TestEachCopyIsServedOnlyOnceItIsPromotedAndForked(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SingleReplica: true})
-	m := db.start(new(tally))
-	m.add(3)
-	require.ErrorContains(t, replica.Fork(db.ctx, db.config.Log), "neither a fork")
-
-	// The second is a copy of a fork, and so has all the entries that the first has taken since.
-	for i, name := range []string{"first", "second"} {
-		require.NoError(t, m.Close())
-		db.config.Log, db.config.Snapshots = db.standbyOf(db.config.Log, name), blob.Directory(t.TempDir())
-		_, err := replica.Start(db.ctx, new(tally), db.config)
-		require.ErrorIs(t, err, replica.ErrStandby)
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SingleReplica: true})
+		m := db.start(new(tally))
+		m.add(3)
 		require.ErrorContains(t, replica.Fork(db.ctx, db.config.Log), "neither a fork")
 
-		_, err = db.config.Log.Promote(db.ctx, nil, client.Confirmed)
-		require.NoError(t, err)
-		_, err = replica.Submit(db.ctx, db.config.Log, []byte("an entry of the log's own"))
-		require.NoError(t, err)
-		_, err = replica.Start(db.ctx, new(tally), db.config)
-		require.ErrorIs(t, err, replica.ErrUnforked)
-		require.ErrorContains(t, err, "switchyard db fork "+name+" --custom")
+		// The second is a copy of a fork, and so has all the entries that the first has taken since.
+		for i, name := range []string{"first", "second"} {
+			require.NoError(t, m.Close())
+			db.config.Log, db.config.Snapshots = db.standbyOf(db.config.Log, name), blob.Directory(t.TempDir())
+			_, err := replica.Start(db.ctx, new(tally), db.config)
+			require.ErrorIs(t, err, replica.ErrStandby)
+			require.ErrorContains(t, replica.Fork(db.ctx, db.config.Log), "neither a fork")
 
-		require.NoError(t, replica.Fork(db.ctx, db.config.Log))
-		m = db.start(new(tally))
-		require.Equal(t, 4+i, m.count())
-	}
+			_, err = db.config.Log.Promote(db.ctx, nil, client.Confirmed)
+			require.NoError(t, err)
+			_, err = replica.Submit(db.ctx, db.config.Log, []byte("an entry of the log's own"))
+			require.NoError(t, err)
+			_, err = replica.Start(db.ctx, new(tally), db.config)
+			require.ErrorIs(t, err, replica.ErrUnforked)
+			require.ErrorContains(t, err, "switchyard db fork "+name+" --custom")
 
-	// The fork holds no trim back, and outlives one.
-	position := m.snapshot()
-	require.NoError(t, m.Close())
-	require.NoError(t, db.config.Log.SetCursor(db.ctx, "snapshots", position))
-	_, err := db.config.Log.Trim(db.ctx, position)
-	require.NoError(t, err)
-	db.awaitTrim(position)
-	require.Equal(t, 5, db.start(new(tally)).count())
+			require.NoError(t, replica.Fork(db.ctx, db.config.Log))
+			m = db.start(new(tally))
+			require.Equal(t, 4+i, m.count())
+		}
+
+		// The fork holds no trim back, and outlives one.
+		position := m.snapshot()
+		require.NoError(t, m.Close())
+		require.NoError(t, db.config.Log.SetCursor(db.ctx, "snapshots", position))
+		_, err := db.config.Log.Trim(db.ctx, position)
+		require.NoError(t, err)
+		db.awaitTrim(position)
+		require.Equal(t, 5, db.start(new(tally)).count())
+	})
 }
 
 func TestARunningReplicaDoesNotServeACopyThatTakesItsLogsName(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	m, name := db.start(new(tally)), db.config.Log.Name()
-	m.add(3)
-	spare := db.standbyOf(db.config.Log, "spare")
-	require.NoError(t, db.cluster.DeleteLog(db.ctx, name))
-	db.standbyOf(spare, name)
-	require.ErrorIs(t, m.Sync(db.ctx), client.ErrNoSuchLog)
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{})
+		m, name := db.start(new(tally)), db.config.Log.Name()
+		m.add(3)
+		spare := db.standbyOf(db.config.Log, "spare")
+		require.NoError(t, db.cluster.DeleteLog(db.ctx, name))
+		db.standbyOf(spare, name)
+		require.ErrorIs(t, m.Sync(db.ctx), client.ErrNoSuchLog)
+	})
 }

@@ -14,29 +14,31 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 func TestAReplicaWhoseOlderSnapshotIsTrimmedPastStillHasACursor(t *testing.T) {
-	t.Parallel()
-	original, copied := t.TempDir(), t.TempDir()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(original), Cursor: "snapshots.old", Trim: true, SingleReplica: true})
-	old := db.start(new(tally))
-	old.snapshot()
-	old.add(1)
-	newest := old.snapshot()
-	require.NoError(t, os.CopyFS(copied, os.DirFS(original)))
-	old.add(1)
-	old.snapshot()
-	db.awaitTrim(newest)
-	old.Close()
+	bubbletest.Run(t, func(t *testing.T) {
+		original, copied := t.TempDir(), t.TempDir()
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(original), Cursor: "snapshots.old", Trim: true, SingleReplica: true})
+		old := db.start(new(tally))
+		old.snapshot()
+		old.add(1)
+		newest := old.snapshot()
+		require.NoError(t, os.CopyFS(copied, os.DirFS(original)))
+		old.add(1)
+		old.snapshot()
+		db.awaitTrim(newest)
+		old.Close()
 
-	db.config.Snapshots, db.config.Cursor = blob.Directory(copied), "snapshots.new"
-	db.start(new(tally)).Close()
-	require.NoError(t, db.config.Log.DeleteCursor(db.ctx, "snapshots.old"))
-	require.Equal(t, newest, db.trimAll())
-	require.Equal(t, 2, db.start(new(tally)).count())
+		db.config.Snapshots, db.config.Cursor = blob.Directory(copied), "snapshots.new"
+		db.start(new(tally)).Close()
+		require.NoError(t, db.config.Log.DeleteCursor(db.ctx, "snapshots.old"))
+		require.Equal(t, newest, db.trimAll())
+		require.Equal(t, 2, db.start(new(tally)).count())
+	})
 }
 
 func TestAReplicaOfADeletedLogNeitherTrimsItsSuccessorNorGivesItACursor(t *testing.T) {

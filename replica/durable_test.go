@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // A disk is a tally that outlives its replica, and applies each batch as one transaction.
@@ -51,53 +51,55 @@ func (db *database) startDisk(name string, d *disk) member {
 }
 
 func TestADurableMachineResumesWhereItStopped(t *testing.T) {
-	t.Parallel()
-	cluster := switchyardtest.Start(t).Client()
-	db := newDatabase(t, cluster, replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true})
-	applied := 0
-	d := &disk{tally: &tally{onApply: func() { applied++ }}}
-	other, m := db.start(new(tally)), db.startDisk("d", d)
-	db.start(new(tally))
-	other.add(5)
-	other.snapshot()
-	m.add(5)
-	m.Close()
-	other.add(5)
-
-	m = db.startDisk("d", d)
-	require.Equal(t, 15, m.count())
-	require.Equal(t, 15, applied)
-	require.Zero(t, m.Status().Restores)
-	require.Equal(t, other.Status().Checksum, m.Status().Checksum)
-
-	// Once the log is trimmed past its state, it restores, but only that once.
-	m.Close()
-	other.add(5)
-	trimPoint := other.snapshot()
-	other.snapshot()
-	db.awaitTrim(trimPoint)
-	for _, restores := range []int{1, 0} {
-		m = db.startDisk("d", d)
-		require.Equal(t, 20, m.count())
-		require.Equal(t, restores, m.Status().Restores)
+	bubbletest.Run(t, func(t *testing.T) {
+		cluster := bubbletest.Start(t).Client()
+		db := newDatabase(t, cluster, replica.Config{Snapshots: blob.Directory(t.TempDir()), Trim: true})
+		applied := 0
+		d := &disk{tally: &tally{onApply: func() { applied++ }}}
+		other, m := db.start(new(tally)), db.startDisk("d", d)
+		db.start(new(tally))
+		other.add(5)
+		other.snapshot()
+		m.add(5)
 		m.Close()
-	}
+		other.add(5)
 
-	_, err := newDatabase(t, cluster, replica.Config{}).tryDisk("d", d)
-	require.ErrorIs(t, err, replica.ErrWrongState)
+		m = db.startDisk("d", d)
+		require.Equal(t, 15, m.count())
+		require.Equal(t, 15, applied)
+		require.Zero(t, m.Status().Restores)
+		require.Equal(t, other.Status().Checksum, m.Status().Checksum)
+
+		// Once the log is trimmed past its state, it restores, but only that once.
+		m.Close()
+		other.add(5)
+		trimPoint := other.snapshot()
+		other.snapshot()
+		db.awaitTrim(trimPoint)
+		for _, restores := range []int{1, 0} {
+			m = db.startDisk("d", d)
+			require.Equal(t, 20, m.count())
+			require.Equal(t, restores, m.Status().Restores)
+			m.Close()
+		}
+
+		_, err := newDatabase(t, cluster, replica.Config{}).tryDisk("d", d)
+		require.ErrorIs(t, err, replica.ErrWrongState)
+	})
 }
 
 func TestARestartDoesNotClearADurableReplicaThatWasOutvoted(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	d := &disk{tally: fullAt(5)}
-	a, b, wrong := db.start(new(tally)), db.start(new(tally)), db.startDisk("d", d)
-	a.add(10)
-	wrong.awaitOutvoted()
-	a.add(1) // The applied position is now beyond the reports.
-	a.Close()
-	b.Close()
-	require.ErrorIs(t, wrong.Sync(db.ctx), replica.ErrDiverged)
-	wrong.Close()
-	require.ErrorIs(t, db.startDisk("d", d).Sync(db.ctx), replica.ErrDiverged)
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{})
+		d := &disk{tally: fullAt(5)}
+		a, b, wrong := db.start(new(tally)), db.start(new(tally)), db.startDisk("d", d)
+		a.add(10)
+		wrong.awaitOutvoted()
+		a.add(1) // The applied position is now beyond the reports.
+		a.Close()
+		b.Close()
+		require.ErrorIs(t, wrong.Sync(db.ctx), replica.ErrDiverged)
+		wrong.Close()
+		require.ErrorIs(t, db.startDisk("d", d).Sync(db.ctx), replica.ErrDiverged)
+	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -127,57 +128,59 @@ func TestSnapshotsOfFilesAreIncremental(t *testing.T) {
 }
 
 func TestDamageToAnyPieceLeavesASnapshotAndIsNotHandedDown(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), Trim: true, SingleReplica: true})
-	c, m := db.startCabinet("a")
-	c.file(t, "table", []byte("intact"))
-	long := time.Now().Add(-time.Hour) // so that its hash is remembered
-	require.NoError(t, os.Chtimes(filepath.Join(c.dir, "table"), long, long))
-	for range 4 {
-		m.add(1)
-		m.snapshot()
-	}
-	pieces, err := filepath.Glob(filepath.Join(dir, "pieces", "*"))
-	require.NoError(t, err)
-	require.Len(t, pieces, 2)
-	for _, piece := range pieces {
-		for _, damage := range []func() error{
-			func() error { return os.Remove(piece) },
-			func() error { return os.WriteFile(piece, []byte("rotten"), 0o600) },
-		} {
-			require.NoError(t, damage())
-			restored, fresh := db.startCabinet("b")
-			require.Equal(t, 4, fresh.count())
-			require.Equal(t, c.content(t), restored.content(t))
-			fresh.Close()
+	bubbletest.Run(t, func(t *testing.T) {
+		dir := t.TempDir()
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), Trim: true, SingleReplica: true})
+		c, m := db.startCabinet("a")
+		c.file(t, "table", []byte("intact"))
+		long := time.Now().Add(-time.Hour) // so that its hash is remembered
+		require.NoError(t, os.Chtimes(filepath.Join(c.dir, "table"), long, long))
+		for range 4 {
+			m.add(1)
+			m.snapshot()
 		}
-		require.NoError(t, os.WriteFile(piece, []byte("intact"), 0o600))
-	}
+		pieces, err := filepath.Glob(filepath.Join(dir, "pieces", "*"))
+		require.NoError(t, err)
+		require.Len(t, pieces, 2)
+		for _, piece := range pieces {
+			for _, damage := range []func() error{
+				func() error { return os.Remove(piece) },
+				func() error { return os.WriteFile(piece, []byte("rotten"), 0o600) },
+			} {
+				require.NoError(t, damage())
+				restored, fresh := db.startCabinet("b")
+				require.Equal(t, 4, fresh.count())
+				require.Equal(t, c.content(t), restored.content(t))
+				fresh.Close()
+			}
+			require.NoError(t, os.WriteFile(piece, []byte("intact"), 0o600))
+		}
 
-	for range 2 * 2 * 16 {
-		m.snapshot()
-	}
-	for _, piece := range pieces {
-		require.NoFileExists(t, piece)
-	}
+		for range 2 * 2 * 16 {
+			m.snapshot()
+		}
+		for _, piece := range pieces {
+			require.NoFileExists(t, piece)
+		}
+	})
 }
 
 func TestASnapshotThatIsOvertakenDuringItsUploadIsGivenUp(t *testing.T) {
-	t.Parallel()
-	store := &meteredStore{Store: blob.Directory(t.TempDir())}
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true})
-	slowFiles, slow := db.startCabinet("slow")
-	quickFiles, quick := db.startCabinet("quick")
-	slowFiles.file(t, "old", []byte("old"))
-	quickFiles.file(t, "own", []byte("own"))
-	slow.snapshot()
-	slow.snapshot()
+	bubbletest.Run(t, func(t *testing.T) {
+		store := &meteredStore{Store: blob.Directory(t.TempDir())}
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true})
+		slowFiles, slow := db.startCabinet("slow")
+		quickFiles, quick := db.startCabinet("quick")
+		slowFiles.file(t, "old", []byte("old"))
+		quickFiles.file(t, "own", []byte("own"))
+		slow.snapshot()
+		slow.snapshot()
 
-	slowFiles.file(t, "new", []byte("new"))
-	store.onPut.Store(new(func() { quick.snapshot() }))
-	_, err := slow.Snapshot(db.ctx)
-	require.ErrorContains(t, err, "another replica has written one")
+		slowFiles.file(t, "new", []byte("new"))
+		store.onPut.Store(new(func() { quick.snapshot() }))
+		_, err := slow.Snapshot(db.ctx)
+		require.ErrorContains(t, err, "another replica has written one")
+	})
 }
 
 // A pausingStore calls a hook once it has all of a snapshot's bytes, before the snapshot appears.
@@ -200,49 +203,51 @@ func (s *pausingStore) Put(ctx context.Context, name string, r io.Reader) error 
 }
 
 func TestASnapshotThatIsOvertakenAfterItsLastByteReplacesNoOther(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	store := &pausingStore{Store: blob.Directory(dir)}
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true})
-	slowFiles, slow := db.startCabinet("slow")
-	quickFiles, quick := db.startCabinet("quick")
-	slowFiles.file(t, "old", []byte("old"))
-	quickFiles.file(t, "own", []byte("own"))
-	slow.add(1)
-	slow.snapshot()
-	slow.snapshot()
+	bubbletest.Run(t, func(t *testing.T) {
+		dir := t.TempDir()
+		store := &pausingStore{Store: blob.Directory(dir)}
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true})
+		slowFiles, slow := db.startCabinet("slow")
+		quickFiles, quick := db.startCabinet("quick")
+		slowFiles.file(t, "old", []byte("old"))
+		quickFiles.file(t, "own", []byte("own"))
+		slow.add(1)
+		slow.snapshot()
+		slow.snapshot()
 
-	var newest uint64
-	var overtaking error
-	store.onLastByte.Store(new(func() { newest, overtaking = quick.Snapshot(db.ctx) }))
-	_, err := slow.Snapshot(db.ctx)
-	require.NoError(t, overtaking)
-	slow.Close()
-	quick.Close()
+		var newest uint64
+		var overtaking error
+		store.onLastByte.Store(new(func() { newest, overtaking = quick.Snapshot(db.ctx) }))
+		_, err := slow.Snapshot(db.ctx)
+		require.NoError(t, overtaking)
+		slow.Close()
+		quick.Close()
 
-	// The slow one's piece is gone. So if the newest is lost, it takes the snapshot before both, and the log from there.
-	require.NoError(t, os.Remove(filepath.Join(dir, fmt.Sprintf("snapshot-%020d", newest))))
-	restored, fresh := db.startCabinet("fresh")
-	require.Equal(t, 1, fresh.count())
-	require.Equal(t, slowFiles.content(t), restored.content(t))
-	require.ErrorContains(t, err, "another replica has written one")
+		// The slow one's piece is gone. So if the newest is lost, it takes the snapshot before both, and the log from there.
+		require.NoError(t, os.Remove(filepath.Join(dir, fmt.Sprintf("snapshot-%020d", newest))))
+		restored, fresh := db.startCabinet("fresh")
+		require.Equal(t, 1, fresh.count())
+		require.Equal(t, slowFiles.content(t), restored.content(t))
+		require.ErrorContains(t, err, "another replica has written one")
+	})
 }
 
 func TestOneDurableReplicaKeepsTheTurn(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000, ReportInterval: time.Second})
-	writers := make(chan string, 100)
-	var members []member
-	for _, name := range []string{"a", "b", "c"} {
-		members = append(members, db.startDisk(name, &disk{tally: &tally{onWriting: func() { writers <- name }}}))
-	}
-	changes, last := 0, ""
-	for range 12 {
-		_, err := members[0].Propose(db.ctx, make([]byte, 1000))
-		require.NoError(t, err)
-		if writer := <-writers; writer != last {
-			changes, last = changes+1, writer
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000, ReportInterval: time.Second})
+		writers := make(chan string, 100)
+		var members []member
+		for _, name := range []string{"a", "b", "c"} {
+			members = append(members, db.startDisk(name, &disk{tally: &tally{onWriting: func() { writers <- name }}}))
 		}
-	}
-	require.LessOrEqual(t, changes, 3, "a starved replica may miss a turn or two")
+		changes, last := 0, ""
+		for range 12 {
+			_, err := members[0].Propose(db.ctx, make([]byte, 1000))
+			require.NoError(t, err)
+			if writer := <-writers; writer != last {
+				changes, last = changes+1, writer
+			}
+		}
+		require.LessOrEqual(t, changes, 3, "a starved replica may miss a turn or two")
+	})
 }

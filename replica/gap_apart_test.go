@@ -15,8 +15,8 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // docs/restore.md: the replicas "keep the writes that the log has lost if one of them still holds those."
@@ -245,20 +245,21 @@ func TestTheOperatorCanChooseAReplicaInsideTheGapWhenOnlyOneIsBeyondIt(t *testin
 }
 
 func TestLostCommandsAreNotPassedOnAtEveryAsk(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	m := db.start(new(tally))
-	m.add(3)
-	for range 10 {
-		db.append([]byte("\xffSR\x06" + `{"Name":"stuck","Asks":true}`))
-	}
-	db.append([]byte("\xffSR\x06" + `{"Name":"last","Since":12345}`))
-	answers := 0
-	for e, err := range db.config.Log.Read(db.ctx, client.From(0), client.Follow()) {
-		require.NoError(t, err)
-		if answers += bytes.Count(e.Data, []byte(`"Part"`)); bytes.HasPrefix(e.Data, []byte("\xffSR\x03")) && bytes.Contains(e.Data, []byte(`"Since":12345`)) {
-			break
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{})
+		m := db.start(new(tally))
+		m.add(3)
+		for range 10 {
+			db.append([]byte("\xffSR\x06" + `{"Name":"stuck","Asks":true}`))
 		}
-	}
-	require.Equal(t, 2, answers, "one answer, and one in case that was lost")
+		db.append([]byte("\xffSR\x06" + `{"Name":"last","Since":12345}`))
+		answers := 0
+		for e, err := range db.config.Log.Read(db.ctx, client.From(0), client.Follow()) {
+			require.NoError(t, err)
+			if answers += bytes.Count(e.Data, []byte(`"Part"`)); bytes.HasPrefix(e.Data, []byte("\xffSR\x03")) && bytes.Contains(e.Data, []byte(`"Since":12345`)) {
+				break
+			}
+		}
+		require.Equal(t, 2, answers, "one answer, and one in case that was lost")
+	})
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // addresses lead to one cluster at a time.
@@ -22,7 +22,7 @@ type addresses struct {
 	open      []net.Conn
 }
 
-func (a *addresses) giveTo(cluster *switchyardtest.Cluster) {
+func (a *addresses) giveTo(cluster *bubbletest.Cluster) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, conn := range a.open {
@@ -34,7 +34,7 @@ func (a *addresses) giveTo(cluster *switchyardtest.Cluster) {
 func (a *addresses) dial(ctx context.Context, endpoint string) (net.Conn, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", a.endpoints[max(0, slices.Index(a.endpoints, endpoint))])
+	conn, err := bubbletest.Dial(ctx, a.endpoints[max(0, slices.Index(a.endpoints, endpoint))])
 	if err == nil {
 		a.open = append(a.open, conn)
 	}
@@ -43,28 +43,29 @@ func (a *addresses) dial(ctx context.Context, endpoint string) (net.Conn, error)
 
 // New machines start empty before they are restored, and whoever sets them up may even make a log of the same name.
 func TestAReplicaKeepsItsStateWhileAnotherClusterAnswers(t *testing.T) {
-	t.Parallel()
-	cluster, empty, nodes := switchyardtest.Start(t), switchyardtest.Start(t), new(addresses)
-	nodes.giveTo(cluster)
-	db := newDatabase(t, cluster.Client(), replica.Config{})
-	name := db.config.Log.Name()
-	db.config.Log = cluster.Client(client.WithDialer(nodes.dial)).Log(name)
-	m := db.start(new(tally))
-	for round := range 2 {
-		m.add(3)
-		nodes.giveTo(empty)
-		db.await("the replica hears that there is no such log", func() bool {
-			return m.Err() != nil || errors.Is(context.Cause(m.Trust()), replica.ErrRecovering)
-		})
-		require.ErrorIs(t, m.Sync(db.ctx), client.ErrNoSuchLog)
-		require.NoError(t, m.Err())
-
+	bubbletest.Run(t, func(t *testing.T) {
+		cluster, empty, nodes := bubbletest.Start(t), bubbletest.Start(t), new(addresses)
 		nodes.giveTo(cluster)
-		db.await("the replica serves again", func() bool { return m.Sync(db.ctx) == nil })
-		require.Equal(t, 3+3*round, m.count())
-		if round == 0 {
-			require.NoError(t, empty.Client().CreateLog(db.ctx, name, nil))
+		db := newDatabase(t, cluster.Client(), replica.Config{})
+		name := db.config.Log.Name()
+		db.config.Log = cluster.Client(client.WithDialer(nodes.dial)).Log(name)
+		m := db.start(new(tally))
+		for round := range 2 {
+			m.add(3)
+			nodes.giveTo(empty)
+			db.await("the replica hears that there is no such log", func() bool {
+				return m.Err() != nil || errors.Is(context.Cause(m.Trust()), replica.ErrRecovering)
+			})
+			require.ErrorIs(t, m.Sync(db.ctx), client.ErrNoSuchLog)
+			require.NoError(t, m.Err())
+
+			nodes.giveTo(cluster)
+			db.await("the replica serves again", func() bool { return m.Sync(db.ctx) == nil })
+			require.Equal(t, 3+3*round, m.count())
+			if round == 0 {
+				require.NoError(t, empty.Client().CreateLog(db.ctx, name, nil))
+			}
 		}
-	}
-	m.add(1)
+		m.add(1)
+	})
 }

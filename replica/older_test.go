@@ -11,19 +11,20 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 func TestAnOlderReplicasReportIsNoConsent(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	first := db.append(command("add"), command("if a"))
-	correction := db.skip(first, first+1)
-	db.append(slices.Repeat([][]byte{fmt.Appendf([]byte("\xffSR\x03"), `{"Name":"old","Position":%d}`, correction+1)}, 300)...)
-	started := db.startLater("new", &disk{tally: new(tally)})
-	require.NoError(t, db.awaitQuestion("if a").Accept(db.ctx))
-	require.Equal(t, 1, started().count())
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{})
+		first := db.append(command("add"), command("if a"))
+		correction := db.skip(first, first+1)
+		db.append(slices.Repeat([][]byte{fmt.Appendf([]byte("\xffSR\x03"), `{"Name":"old","Position":%d}`, correction+1)}, 300)...)
+		started := db.startLater("new", &disk{tally: new(tally)})
+		require.NoError(t, db.awaitQuestion("if a").Accept(db.ctx))
+		require.Equal(t, 1, started().count())
+	})
 }
 
 // The test plays the older replica, and answers each round. That one decides once it has not been promised a snapshot for ten rounds.
@@ -59,23 +60,25 @@ func TestNobodyCrossesAGapWhileAnOlderReplicaIsThere(t *testing.T) {
 
 // The older replica's snapshot is a damaged file, and the test has its say in the log.
 func TestTheSnapshotOfAnOlderReplicaIsReadBack(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), SingleReplica: true, CommandVersion: 1})
-	db.start(new(tally)).add(1)
-	position := db.append([]byte("\xffSR\x04"+`{"Cursor":"snapshots"}`)) + 1
-	require.NoError(t, os.WriteFile(snapshotPath(dir, position), []byte("damaged"), 0o600))
-	db.append(fmt.Appendf([]byte("\xffSR\x07"), `{"Position":%d,"Size":7}`, position))
-	db.await("another is written", func() bool { return db.snapshotCount() > 1 })
+	bubbletest.Run(t, func(t *testing.T) {
+		dir := t.TempDir()
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(dir), SingleReplica: true, CommandVersion: 1})
+		db.start(new(tally)).add(1)
+		position := db.append([]byte("\xffSR\x04"+`{"Cursor":"snapshots"}`)) + 1
+		require.NoError(t, os.WriteFile(snapshotPath(dir, position), []byte("damaged"), 0o600))
+		db.append(fmt.Appendf([]byte("\xffSR\x07"), `{"Position":%d,"Size":7}`, position))
+		db.await("another is written", func() bool { return db.snapshotCount() > 1 })
+	})
 }
 
 // Each promise starts its delay afresh, so it never says that it waits. Its memory may have the only copy of the lost writes.
 func TestAnOlderReplicaThatIsHeldBackCanBeVouchedFor(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	db.append([]byte("\xffSR\x06"+`{"Name":"old","Position":9}`), []byte("\xffSR\x06"+`{"Name":"wrong","Outvoted":true}`))
-	require.ErrorContains(t, replica.Vouch(db.ctx, db.config.Log, "old"), "no replica", "nobody waits yet")
-	db.append([]byte("\xffSR\x06" + `{"Name":"new","AsksFirst":true,"Waits":true}`))
-	require.ErrorContains(t, replica.Vouch(db.ctx, db.config.Log, "wrong"), "no replica")
-	require.NoError(t, replica.Vouch(db.ctx, db.config.Log, "old"))
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{})
+		db.append([]byte("\xffSR\x06"+`{"Name":"old","Position":9}`), []byte("\xffSR\x06"+`{"Name":"wrong","Outvoted":true}`))
+		require.ErrorContains(t, replica.Vouch(db.ctx, db.config.Log, "old"), "no replica", "nobody waits yet")
+		db.append([]byte("\xffSR\x06" + `{"Name":"new","AsksFirst":true,"Waits":true}`))
+		require.ErrorContains(t, replica.Vouch(db.ctx, db.config.Log, "wrong"), "no replica")
+		require.NoError(t, replica.Vouch(db.ctx, db.config.Log, "old"))
+	})
 }

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 func TestALogsOwnerIsCheckedWithoutItsOlderSegments(t *testing.T) {
@@ -22,15 +22,16 @@ func TestALogsOwnerIsCheckedWithoutItsOlderSegments(t *testing.T) {
 }
 
 func TestALogBelongsToTheTypeOfMachineThatHasReportedThere(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	a, b := db.start(new(tally)), db.start(new(tally))
-	db.await("they have reported", func() bool { return a.Supporters() == 2 })
-	a.Close()
-	b.Close()
-	require.ErrorContains(t, replica.CheckOwner(db.ctx, db.config.Log, new(disk), 0), "another program's")
-	for range 300 {
-		db.append([]byte("\xffSR\x03" + `{"Name":"stranger","Version":9}`))
-	}
-	require.NoError(t, replica.CheckOwner(db.ctx, db.config.Log, new(tally), 0))
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{})
+		a, b := db.start(new(tally)), db.start(new(tally))
+		db.await("they have reported", func() bool { return a.Supporters() == 2 })
+		a.Close()
+		b.Close()
+		require.ErrorContains(t, replica.CheckOwner(db.ctx, db.config.Log, new(disk), 0), "another program's")
+		for range 300 {
+			db.append([]byte("\xffSR\x03" + `{"Name":"stranger","Version":9}`))
+		}
+		require.NoError(t, replica.CheckOwner(db.ctx, db.config.Log, new(tally), 0))
+	})
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
@@ -209,48 +210,51 @@ func TestEachCommandIsAppliedOnceThroughSwaps(t *testing.T) {
 }
 
 func TestOnlyStaleReadsOutliveTheLog(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	m := db.start(new(tally))
-	m.add(3)
-	db.cluster.Close()
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{})
+		m := db.start(new(tally))
+		m.add(3)
+		db.cluster.Close()
 
-	<-m.Done()
-	require.ErrorIs(t, m.Err(), replica.ErrStopped)
-	require.ErrorIs(t, m.Read(db.ctx, func() { t.Error("a linearizable read ran") }), replica.ErrStopped)
-	require.NoError(t, m.ReadStale(func() { require.EqualValues(t, 3, m.tally.count) }))
+		<-m.Done()
+		require.ErrorIs(t, m.Err(), replica.ErrStopped)
+		require.ErrorIs(t, m.Read(db.ctx, func() { t.Error("a linearizable read ran") }), replica.ErrStopped)
+		require.NoError(t, m.ReadStale(func() { require.EqualValues(t, 3, m.tally.count) }))
+	})
 }
 
 func TestDivergenceIsExposed(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	faulty := new(tally)
-	faulty.onApply = func() { faulty.count += faulty.count / 5 }
-	members := map[string]member{}
-	for name, m := range map[string]*tally{"a": {}, "b": {}, "faulty": faulty} {
-		db.config.Name = name
-		members[name] = db.start(m)
-	}
-	members["a"].add(6)
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{})
+		faulty := new(tally)
+		faulty.onApply = func() { faulty.count += faulty.count / 5 }
+		members := map[string]member{}
+		for name, m := range map[string]*tally{"a": {}, "b": {}, "faulty": faulty} {
+			db.config.Name = name
+			members[name] = db.start(m)
+		}
+		members["a"].add(6)
 
-	for name, want := range map[string][]string{"a": {"faulty"}, "b": {"faulty"}, "faulty": {"a", "b"}} {
-		require.Eventually(t, func() bool {
-			return slices.Equal(want, slices.Sorted(maps.Keys(members[name].Status().Diverged)))
-		}, testTimeout, time.Millisecond)
-	}
+		for name, want := range map[string][]string{"a": {"faulty"}, "b": {"faulty"}, "faulty": {"a", "b"}} {
+			require.Eventually(t, func() bool {
+				return slices.Equal(want, slices.Sorted(maps.Keys(members[name].Status().Diverged)))
+			}, testTimeout, time.Millisecond)
+		}
+	})
 }
 
 func TestStrayEntriesAreSkippedButNewerOnesStopTheReplica(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{})
-	m := db.start(new(tally))
-	_, err := db.config.Log.Append(db.ctx, nil, []byte("somebody has typed this at the wrong log"))
-	require.NoError(t, err)
-	m.add(1)
-	require.Equal(t, 1, m.count())
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{})
+		m := db.start(new(tally))
+		_, err := db.config.Log.Append(db.ctx, nil, []byte("somebody has typed this at the wrong log"))
+		require.NoError(t, err)
+		m.add(1)
+		require.Equal(t, 1, m.count())
 
-	_, err = db.config.Log.Append(db.ctx, append([]byte("\xffSR\x63"), make([]byte, 16)...))
-	require.NoError(t, err)
-	<-m.Done()
-	require.ErrorContains(t, m.Err(), "needs a newer version")
+		_, err = db.config.Log.Append(db.ctx, append([]byte("\xffSR\x63"), make([]byte, 16)...))
+		require.NoError(t, err)
+		<-m.Done()
+		require.ErrorContains(t, m.Err(), "needs a newer version")
+	})
 }

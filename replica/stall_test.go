@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // A stallingStore stalls its second download. The first is the replica's look at the header.
@@ -28,13 +28,14 @@ func (s *stallingStore) Get(ctx context.Context, name string) (io.ReadCloser, er
 }
 
 func TestAStalledDownloadIsTriedAgain(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SingleReplica: true})
-	m := db.start(new(tally))
-	m.add(3)
-	require.Equal(t, m.snapshot(), db.trimAll())
-	m.Close()
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SingleReplica: true})
+		m := db.start(new(tally))
+		m.add(3)
+		require.Equal(t, m.snapshot(), db.trimAll())
+		m.Close()
 
-	db.config.Snapshots = &stallingStore{Store: db.config.Snapshots}
-	require.Equal(t, 3, db.start(new(tally)).count())
+		db.config.Snapshots = &stallingStore{Store: db.config.Snapshots}
+		require.Equal(t, 3, db.start(new(tally)).count())
+	})
 }

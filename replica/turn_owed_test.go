@@ -8,24 +8,26 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 func TestTheSnapshotAfterACorrectionIsTakenOnceASecondReplicaComes(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir())})
-	mistake := db.append(command("add"))
-	db.skip(mistake, mistake+1)
-	db.awaitSnapshotOfALateSecondReplica(t)
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir())})
+		mistake := db.append(command("add"))
+		db.skip(mistake, mistake+1)
+		db.awaitSnapshotOfALateSecondReplica(t)
+	})
 }
 
 // The log is idle, so no later command makes another snapshot due.
 func TestASnapshotThatWasDueIsTakenOnceASecondReplicaComes(t *testing.T) {
-	t.Parallel()
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1})
-	db.append(command("add"))
-	db.awaitSnapshotOfALateSecondReplica(t)
+	bubbletest.Run(t, func(t *testing.T) {
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1})
+		db.append(command("add"))
+		db.awaitSnapshotOfALateSecondReplica(t)
+	})
 }
 
 // The second replica starts behind the first one's claim, and so never reports on it.

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // A badSectorStore opens one of its files, and then cannot read it.
@@ -36,39 +36,41 @@ func (s badSectorStore) Get(ctx context.Context, name string) (io.ReadCloser, er
 
 // docs/replica.md: "The newest snapshot is damaged ... the older one is used", and "damage to one leaves the other".
 func TestOneUnreadableSnapshotLeavesTheOther(t *testing.T) {
-	t.Parallel()
-	cluster := switchyardtest.Start(t).Client()
 	for i, which := range []string{"the older", "the newer"} {
 		t.Run(which, func(t *testing.T) {
-			store := badSectorStore{blob.Directory(t.TempDir()), new(atomic.Value)}
-			db := newDatabase(t, cluster, replica.Config{Snapshots: store, Trim: true, SingleReplica: true})
-			m := db.start(new(tally))
-			var positions []uint64
-			for range 2 {
-				m.add(3)
-				positions = append(positions, m.snapshot())
-			}
-			db.awaitTrim(positions[0])
-			store.bad.Store(fmt.Sprintf("snapshot-%020d", positions[i]))
+			bubbletest.Run(t, func(t *testing.T) {
+				store := badSectorStore{blob.Directory(t.TempDir()), new(atomic.Value)}
+				db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true, SingleReplica: true})
+				m := db.start(new(tally))
+				var positions []uint64
+				for range 2 {
+					m.add(3)
+					positions = append(positions, m.snapshot())
+				}
+				db.awaitTrim(positions[0])
+				store.bad.Store(fmt.Sprintf("snapshot-%020d", positions[i]))
 
-			m.add(1)
-			m.Close()
-			restarted := new(tally)
-			r, err := replica.Start(db.ctx, restarted, db.config)
-			require.NoError(t, err, "a replica starts from the snapshot that is intact")
-			defer r.Close()
-			assert.Equal(t, 7, member{r, db, restarted}.count())
-			_, err = r.Snapshot(db.ctx)
-			assert.NoError(t, err)
+				m.add(1)
+				m.Close()
+				restarted := new(tally)
+				r, err := replica.Start(db.ctx, restarted, db.config)
+				require.NoError(t, err, "a replica starts from the snapshot that is intact")
+				defer r.Close()
+				assert.Equal(t, 7, member{r, db, restarted}.count())
+				_, err = r.Snapshot(db.ctx)
+				assert.NoError(t, err)
+			})
 		})
 	}
 	t.Run("a running replica writes a new one", func(t *testing.T) {
-		store := badSectorStore{blob.Directory(t.TempDir()), new(atomic.Value)}
-		db := newDatabase(t, cluster, replica.Config{Snapshots: store, Trim: true, SingleReplica: true})
-		m := db.start(new(tally))
-		m.add(3)
-		store.bad.Store(fmt.Sprintf("snapshot-%020d", m.snapshot()))
-		m.add(3)
-		m.snapshot()
+		bubbletest.Run(t, func(t *testing.T) {
+			store := badSectorStore{blob.Directory(t.TempDir()), new(atomic.Value)}
+			db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true, SingleReplica: true})
+			m := db.start(new(tally))
+			m.add(3)
+			store.bad.Store(fmt.Sprintf("snapshot-%020d", m.snapshot()))
+			m.add(3)
+			m.snapshot()
+		})
 	})
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/harness/bubbletest"
 	"github.com/switchyard-log/switchyard/replica"
-	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
 // An unsyncedStore shows objects that it cannot make durable, until it is mended.
@@ -27,17 +27,18 @@ func (s *unsyncedStore) Confirm(context.Context, string) error {
 }
 
 func TestNoLogIsTrimmedBehindSnapshotsThatAreNotDurable(t *testing.T) {
-	t.Parallel()
-	store := &unsyncedStore{Store: blob.Directory(t.TempDir())}
-	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true, SingleReplica: true})
-	m := db.start(new(tally))
-	for range 3 {
-		m.add(3)
-		_, _ = m.Snapshot(db.ctx)
-	}
-	require.NotEmpty(t, db.snapshotsAfter(0))
-	require.Zero(t, db.trimAll())
-	store.mended.Store(true)
-	m.snapshot()
-	require.NotZero(t, db.trimAll())
+	bubbletest.Run(t, func(t *testing.T) {
+		store := &unsyncedStore{Store: blob.Directory(t.TempDir())}
+		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: store, Trim: true, SingleReplica: true})
+		m := db.start(new(tally))
+		for range 3 {
+			m.add(3)
+			_, _ = m.Snapshot(db.ctx)
+		}
+		require.NotEmpty(t, db.snapshotsAfter(0))
+		require.Zero(t, db.trimAll())
+		store.mended.Store(true)
+		m.snapshot()
+		require.NotZero(t, db.trimAll())
+	})
 }
