@@ -101,7 +101,12 @@ func TestAPromotionThatWasCutShortIsFinishedByTheNext(t *testing.T) {
 	requireAppend(t, source, "after the fork", 2)
 
 	require.Contains(t, run.fails("log", "stop", "orders"), "--yes")
+	backup := filepath.Join(t.TempDir(), "backup")
+	run.ok("metadata", "backup", backup)
 	require.EqualValues(t, 3, run.json("log", "stop", "orders", "--yes")["tail"])
+	c.restore(t, c.Nodes(), backup)
+	c.awaitAllHealthy(t)
+	requireStopped(t, source)
 	require.EqualValues(t, 3, run.json("log", "promote", "spare", "--yes")["promoted_at"])
 	requireStopped(t, source)
 	require.Equal(t, readAll(t, source), readAll(t, standby))

@@ -104,3 +104,58 @@ func TestAMinorityMovesWithoutAnOperator(t *testing.T) {
 		})
 	}
 }
+
+// Of seven nodes, the site has no majority of the metadata store, so the store records both moves at once.
+// But the site has the log's replicas, which are enough witnesses for each other.
+func TestCopiesThatHaveRegisteredSealNothingWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	c := startCuttable(t, 7, "--repair-after", "1h")
+	var site []*localcluster.Process
+	await(t, "the store has shrunk, so that the site holds two voters at most", func() bool {
+		site = nil
+		for _, n := range must(c.client.Status(bounded(t)))(t).Nodes {
+			if !n.MetadataMember && n.Name != "n2" {
+				site = append(site, c.Node(n.Name))
+			}
+		}
+		return len(site) > 0
+	})
+	for _, p := range slices.Backward(c.Nodes()) {
+		if len(site) < 3 && !slices.Contains(site, p) {
+			site = append(site, p)
+		}
+	}
+	c.createLog(t, "orders", on(site[2].Name, site[1].Name, site[0].Name), "first")
+	c.awaitAllHealthy(t)
+	inside, outside := at(t, site[2]).Log("orders"), at(t, c.Node("n2")).Log("orders")
+	requireAppend(t, inside, "second", 1)
+
+	c.cutOff(site...)
+	var twins []*localcluster.Process
+	for _, p := range site[:2] {
+		freeze(t, p)
+		twins = append(twins, c.twinOf(t, p))
+	}
+	c.separate(site, twins...)
+	for i, twin := range twins {
+		require.NoError(t, site[i].Signal(syscall.SIGCONT))
+		c.revive(t, twin)
+	}
+	for _, twin := range twins {
+		awaitComplaint(t, twin, "msg=ready")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*undecided)
+	defer cancel()
+	_, err := outside.Append(ctx, []byte("forked"))
+	require.Error(t, err)
+
+	for _, p := range site {
+		p.Kill()
+	}
+	for _, p := range site[:2] {
+		awaitProblem(t, at(t, c.Node("n2")), "switchyard node vouch "+p.Name)
+		require.NoError(t, at(t, c.Node("n2")).VouchNode(bounded(t), p.Name))
+	}
+	must(outside.Append(bounded(t), []byte("third")))(t)
+	require.Equal(t, []string{"first", "second"}, readAll(t, outside)[:2])
+}
