@@ -39,6 +39,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 		Address:     r.config.Advertise,
 		Moves:       self.Moves,
 		ByHand:      r.vouchedBefore,
+		Away:        r.engine.Away,
 		Informed:    r.engine.Store.Loaded,
 		SealExposed: func() []uint64 { return r.replica.SealOwn(r.engine.ExposedCopies()) },
 		Stranded: func() {

@@ -49,6 +49,12 @@ func (e *Engine) Witnesses() vouch.Witnesses {
 // WitnessNames is [Engine.Witnesses] as a sorted list.
 func (e *Engine) WitnessNames() []string { return slices.Sorted(maps.Keys(e.Witnesses())) }
 
+// Away is for [vouch.Config]. It reports whether a node is lost or out of reach, or has a disk that
+// counts as failed.
+func (e *Engine) Away(name string) bool {
+	return e.Peers.Get(name).Absent() || e.Peers.DiskFailedFor(name) > 0
+}
+
 // lopsided reports whether some nodes span three zones, of which one has all but two of them. Those two must
 // serve alone when that zone is lost. An embedded store stays at three members in such a cluster, to the same effect.
 func lopsided(nodes []metastore.Node) bool {

@@ -34,13 +34,14 @@ func (w *Witness) keepTimeout() time.Duration { return max(timeoutTicks*w.tick()
 
 // tell asks some nodes to keep the count that is on this node's disk.
 func (w *Witness) tell(nodes []string, urgent bool) {
-	request := &keepRequest{w.state.own.current(), urgent}
+	request, sent := &keepRequest{w.state.own.current(), urgent}, w.Now()
 	for _, name := range nodes {
 		keepMethod.Go(w.Endpoint, name, request, w.keepTimeout(), func(r *receipt, err error) {
 			if err == nil {
 				w.state.Kept(name, r.Disk, request.Counter.Count)
-				w.releaseAcknowledgements()
 			}
+			w.noteEnded(name, request.Counter.Count, w.Since(sent))
+			w.releaseAcknowledgements()
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 // spec/witness.pml is a model of this file.
 
 // Holders is how many witnesses must keep a count. With more, a bare majority of five nodes could not serve.
+// A replica waits for one more while one answers: see third.go.
 const Holders = 2
 
 // Witnesses has the identity of each witness's disk, by name. A node with another disk has forgotten
@@ -97,13 +98,23 @@ func (l *State) Witnessed(count uint64) bool {
 }
 
 func (q *quorum) keep(witnesses Witnesses, count uint64) bool {
-	keeping := 0
+	keeping := q.holders(witnesses, count)
+	return len(witnesses) == 0 || keeping >= Holders
+}
+
+// holders counts the witnesses that keep a count.
+func (q *quorum) holders(witnesses Witnesses, count uint64) (n int) {
 	for name, disk := range witnesses {
-		if kept := q.kept[name]; kept.disk == disk && kept.count >= count {
-			keeping++
+		if q.keeps(name, disk, count) {
+			n++
 		}
 	}
-	return len(witnesses) == 0 || keeping >= Holders
+	return n
+}
+
+func (q *quorum) keeps(name string, disk, count uint64) bool {
+	kept := q.kept[name]
+	return kept.disk == disk && kept.count >= count
 }
 
 // Proven reports whether a quorum has vouched that the disk holds all that an earlier incarnation acknowledged firmly.

@@ -47,6 +47,8 @@ type Config struct {
 	Writes func() uint64
 	// Witnesses, if set, says at each tick who should keep this node's count: see quorum.go.
 	Witnesses func() Witnesses
+	// Away, if set, says whether a witness is known to be of no use just now: see third.go.
+	Away func(name string) bool
 	// Informed, if set, says whether Witnesses knows the cluster yet. Until then the last incarnation's stay.
 	Informed func() bool
 	// SealExposed, if set, is called before the incarnation gives up its witnesses. It seals each open copy that
@@ -116,7 +118,7 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 	}
 	w := &Witness{
 		Endpoint: e, config: config, state: NewState(e.Name, config.Disk, config.Incarnation, found), asking: map[string]bool{},
-		found: found.Parts, parts: map[string]func() *table{},
+		found: found.Parts, parts: map[string]func() *table{}, ackQueue: ackQueue{urgings: map[string]urging{}},
 	}
 	if config.Writes != nil {
 		atStart, wrote := config.Writes(), false
