@@ -183,6 +183,9 @@ var bugs = []bug{
 	{"one-witness-is-enough", "BUG_ONE_HOLDER", []edit{
 		{"internal/cluster/vouch/quorum.go", "keeping >= Holders", "keeping >= 1"},
 	}},
+	{"third-witness-is-not-awaited", "BUG_TWO_WITNESSES", []edit{
+		{"internal/cluster/vouch/third.go", "a.count) >= wantedHolders", "a.count) >= Holders"},
+	}},
 	{"two-witnesses-may-be-absent", "BUG_ALL_BUT_TWO", []edit{
 		{"internal/cluster/vouch/quorum.go", "absent < Holders", "absent <= Holders"},
 	}},
