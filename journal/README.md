@@ -597,6 +597,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Requests without batches use up a node's credit for good](bugs/reserved-credit-is-lost.md) | Found by a tester, an outage | Fixed |
 | [A connection that is evicted on its way to a poller stays open](bugs/eviction-before-adoption.md) | Found by a tester, a leak | Fixed |
 | [On starved machines, a follower that is behind gets less than the log's rate](bugs/claims-starve-on-busy-machines.md) | Found by the recorder, a broken promise | Fixed |
+| [Replicas witness each other, so a commit may rest on three nodes](bugs/replicas-witness-each-other.md) | Found by a model reviewing the commit rules, a loss | Fixed |
 | [By default, two disks that lose their last write drop an acknowledged entry](bugs/fast-rule-by-default.md) | Found by a model testing the log, a loss | Fixed |
 | [A client whose attempt at a spare fails stays at a frozen node](bugs/failed-turn-strands-call.md) | Found by a test that failed now and then, a stall | Fixed |
 | [A test of resumed reads races on its own flag](bugs/test-races-on-its-flag.md) | Found by the race detector, a mistake in a test | Fixed |
