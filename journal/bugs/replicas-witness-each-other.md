@@ -37,3 +37,18 @@ The price is the third receipt and not the second. If only three nodes are near 
 
 Two older disks lose an entry only if every node that heard of it has gone back or is absent. With one absent node, that needs the other two to have been away at the commit (`AWAY=2`). No rule that commits on three nodes of five and resumes on four can keep that entry.
 With two absent nodes, it needs a third replica that missed the batch, as after a power cut (`ABSENT=2`). [The guarantees](../../docs/guarantees.md#empty-and-older-disks) list both.
+
+## What it costs
+
+Five nodes shared 32 cores of an AMD EPYC and one disk. Each build ran three times, by turns, and every run is listed, in ms. The commands were `bin/benchmarks -scale 0.25 -warmup 2s light` and `bin/benchmarks -warmup 4s -phases calm,kill,freeze twelve`. No run had a violation.
+
+| | 0.2.1 | With the third witness |
+|---|---|---|
+| 1,000 a second: p50 | 3.81, 3.87, 4.16 | 4.54, 4.51, 3.68 |
+| p99; the nodes' cores | 6.43, 6.34, 6.94; 4.38, 4.45, 4.32 | 7.14, 7.58, 6.91; 4.24, 4.42, 4.37 |
+| 150,000 a second from twelve writers: p50 | 9.09, 8.26, 6.85 | 8.64, 7.90, 8.03 |
+| p99; the cores that the host withheld | 15.7, 14.1, 10.3; 0.93, 0.32, 0.01 | 15.0, 11.8, 13.7; 0.44, 0.06, 0.06 |
+| The worst append, with the sequencer killed | 46.9, 40.1, 35.7 | 41.4, 46.1, 37.0 |
+| With the sequencer frozen | 46.8, 42.1, 40.7 | 44.8, 39.8, 41.2 |
+
+The light median rose by 0.6 ms, though the ranges overlap. At peak the host's noise is larger than the difference, and the quietest runs suggest about 1 ms. Failovers did not change. The highest rate, and a second failing node, were not timed on real processes.
