@@ -508,7 +508,12 @@ type AppendStreamRequest struct {
 	PipelineStart uint64 `protobuf:"varint,6,opt,name=pipeline_start,json=pipelineStart,proto3" json:"pipeline_start,omitempty"`
 	// These batches are no pipeline: each lands or fails by itself. A named writer
 	// may still give its first sequence number as pipeline_start; see Error.forgotten.
-	Independent   bool `protobuf:"varint,7,opt,name=independent,proto3" json:"independent,omitempty"`
+	Independent bool `protobuf:"varint,7,opt,name=independent,proto3" json:"independent,omitempty"`
+	// A proxy may repeat a stream, and what a node says of one copy does not hold for another. So if TailResponse has binds_streams,
+	// send a first request with bind and no batches, wait for the response that has a stream_id, and give that in the next request.
+	// A copy of the stream has another ID, and ends there with UNKNOWN. So each batch that is sent is then a single attempt.
+	Bind          bool   `protobuf:"varint,22,opt,name=bind,proto3" json:"bind,omitempty"`
+	StreamId      uint64 `protobuf:"fixed64,23,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +590,20 @@ func (x *AppendStreamRequest) GetIndependent() bool {
 	return false
 }
 
+func (x *AppendStreamRequest) GetBind() bool {
+	if x != nil {
+		return x.Bind
+	}
+	return false
+}
+
+func (x *AppendStreamRequest) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
 type AppendStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answers to the oldest unanswered batches. While any is unanswered, a
@@ -601,7 +620,9 @@ type AppendStreamResponse struct {
 	// with up to 8 KiB or one batch, until a response comes without this.
 	Crowded bool `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// Sent in the first response, and when it changes.
-	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
+	Routing *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
+	// The answer to bind, in a response that has nothing else.
+	StreamId      uint64 `protobuf:"fixed64,22,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +690,13 @@ func (x *AppendStreamResponse) GetRouting() *Routing {
 		return x.Routing
 	}
 	return nil
+}
+
+func (x *AppendStreamResponse) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
 }
 
 // Routing is a node's advice on which nodes to use. It may be wrong or out of date.
@@ -1523,7 +1551,9 @@ type TailResponse struct {
 	// The clusters that those restores were told to leave out, such as rehearsals.
 	IgnoredIds []string `protobuf:"bytes,30,rep,name=ignored_ids,json=ignoredIds,proto3" json:"ignored_ids,omitempty"`
 	// Set if the log was made as a copy of another.
-	Copy          *CopyState `protobuf:"bytes,40,opt,name=copy,proto3" json:"copy,omitempty"`
+	Copy *CopyState `protobuf:"bytes,40,opt,name=copy,proto3" json:"copy,omitempty"`
+	// Every node answers AppendStreamRequest.bind. It is set from cluster version 4 on.
+	BindsStreams  bool `protobuf:"varint,22,opt,name=binds_streams,json=bindsStreams,proto3" json:"binds_streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1640,6 +1670,13 @@ func (x *TailResponse) GetCopy() *CopyState {
 		return x.Copy
 	}
 	return nil
+}
+
+func (x *TailResponse) GetBindsStreams() bool {
+	if x != nil {
+		return x.BindsStreams
+	}
+	return false
 }
 
 // A Source is the log of which another is a copy.
@@ -3259,20 +3296,23 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x10next_as_position\x18\x06 \x01(\bR\x0enextAsPositionB\x11\n" +
 	"\x0f_pipeline_start\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xe9\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x9a\x02\n" +
 	"\x13AppendStreamRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12.\n" +
 	"\abatches\x18\x03 \x03(\v2\x14.switchyard.v1.BatchR\abatches\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12%\n" +
 	"\x0epipeline_start\x18\x06 \x01(\x04R\rpipelineStart\x12 \n" +
-	"\vindependent\x18\a \x01(\bR\vindependent\"\xf0\x01\n" +
+	"\vindependent\x18\a \x01(\bR\vindependent\x12\x12\n" +
+	"\x04bind\x18\x16 \x01(\bR\x04bind\x12\x1b\n" +
+	"\tstream_id\x18\x17 \x01(\x06R\bstreamId\"\x8d\x02\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +
 	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\x12\x18\n" +
 	"\acrowded\x18\x04 \x01(\bR\acrowded\x120\n" +
-	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\arouting\"=\n" +
+	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\arouting\x12\x1b\n" +
+	"\tstream_id\x18\x16 \x01(\x06R\bstreamId\"=\n" +
 	"\aRouting\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +
 	"\x05leave\x18\x02 \x01(\bR\x05leave\"&\n" +
@@ -3343,7 +3383,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\xf6\x02\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\x9b\x03\n" +
 	"\fTailResponse\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1d\n" +
 	"\n" +
@@ -3361,7 +3401,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\alost_to\x18\x15 \x01(\x04R\x06lostTo\x12\x1f\n" +
 	"\vignored_ids\x18\x1e \x03(\tR\n" +
 	"ignoredIds\x12,\n" +
-	"\x04copy\x18( \x01(\v2\x18.switchyard.v1.CopyStateR\x04copy\"\x9e\x01\n" +
+	"\x04copy\x18( \x01(\v2\x18.switchyard.v1.CopyStateR\x04copy\x12#\n" +
+	"\rbinds_streams\x18\x16 \x01(\bR\fbindsStreams\"\x9e\x01\n" +
 	"\x06Source\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x10\n" +

@@ -43,6 +43,7 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 const (
 	requestLog, requestWriter, requestBatches, requestSettled                 = 1, 2, 3, 4
 	requestPipelineStart, requestIndependent                                  = 6, 7
+	requestBind, requestStreamID                                              = 22, 23
 	writerName, writerEpoch, writerLogID, writerReplays                       = 1, 2, 3, 4
 	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4

@@ -92,6 +92,8 @@ type writer struct {
 	lastUse time.Time
 	window  time.Duration
 	checked time.Time // when the writer last sent something whose answer showed that the log knew it
+	// binds is set if the nodes can bind a stream. Only the writer's goroutine uses it.
+	binds bool
 	// newest is the last Writer that was made of this one. All the earlier ones have failed.
 	newest *Writer
 }

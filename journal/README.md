@@ -269,6 +269,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A trim waits for as long as a migration keeps the chain busy](bugs/busy-chain-starves-change.md) | Found later, a hang | Fixed |
 | [A new cursor fails with `UNKNOWN` at a node that has just started](bugs/restart-refuses-cursor.md) | Found later, a false error | Fixed |
 | [One call deleted two logs](bugs/change-made-twice.md) | Found by a tester, a loss | Fixed |
+| [Behind a proxy that repeats a stream, an append landed twice](bugs/proxy-repeats-an-append.md) | Found by reading, a wrong answer | Fixed |
 | [Behind a proxy that retries, a cancelled or refused trim was made](bugs/proxy-repeats-a-change.md) | Found by a review, a loss | Fixed |
 | [A late change to a cursor acts after a restore, or on the next log of the name](bugs/late-cursor-change.md) | Found in a review, a loss | Fixed |
 | [An operator's own etcd goes back, the nodes believe it, and positions are given twice](bugs/own-etcd-goes-back.md) | LIM6, a loss | Fixed |

@@ -40,6 +40,8 @@ var cases = []testCase{
 	{name: "resend/late-request", run: aRequestThatArrivesLateDoesNothing},
 	{name: "resend/named-writer", run: aNamedWriterGetsItsOldAnswers},
 	{name: "resend/next-log", run: noAppendLandsInTwoLogsOfOneName},
+	{name: "resend/repeated-divided", run: aLateCopyOfADividedBatchDoesNotLand, ownNodes: 3, inClear: true},
+	{name: "resend/repeated-forgotten", run: aCopyThatIsExpiredIsNotSentAsNew, ownNodes: 3, inClear: true},
 	{name: "pipeline/stops", run: aPipelineStopsAtItsFirstFailure},
 	{name: "pipeline/chain", run: eachSendOfAChainGetsItsOwnAnswer},
 	{name: "pipeline/quota", run: onlyOneSendCrossesAQuota},

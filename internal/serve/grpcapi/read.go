@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
 	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
@@ -198,7 +199,8 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 			return &api.TailResponse{
 				Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
 				Epoch: tail.Epoch, LogId: log.Chain().ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
-				AncestorIds: s.Ancestors(), IgnoredIds: s.Engine.Store.Restoration().Descent.Ignored(), LostTo: uint64(log.Chain().LostTo),
+				BindsStreams: s.Engine.Store.ClusterVersion() >= version.V4,
+				AncestorIds:  s.Ancestors(), IgnoredIds: s.Engine.Store.Restoration().Descent.Ignored(), LostTo: uint64(log.Chain().LostTo),
 				Copy: copyState(log.Chain().Open().Source, tail),
 			}, nil
 		}

@@ -49,7 +49,7 @@ class Changes:
 class Stream:
     def __init__(self, nodes: Nodes, queue: Queue, changes: Changes, identity: Identity, closed: ClosedWriters) -> None:
         self._nodes, self._queue, self._changes, self._identity = nodes, queue, changes, identity
-        self._greeting = log_pb2.AppendStreamRequest(log=identity.log, writer=identity.writer)
+        self._greeting = log_pb2.AppendStreamRequest(log=identity.log, writer=identity.writer, bind=identity.binds)
         self._closed_writers = closed
         self._over = False
         self._running_on = False  # its writer is closed, and it waits only for the node's next answer
@@ -80,6 +80,10 @@ class Stream:
                     await connection.await_response(reading, retry.patience.timeout)
                 if (response := result(reading)) is None:
                     raise Restart if self._stale else errors.Unknown("the node ended the stream")
+                if response.stream_id:
+                    self._greeting = log_pb2.AppendStreamRequest(stream_id=response.stream_id)
+                    self._changes.announce()
+                    continue
                 self._heard, queue.crowded = True, response.crowded
                 connection.hear(response.routing if response.HasField("routing") else None)
                 if response.outcomes:
@@ -114,6 +118,12 @@ class Stream:
             self._changes.announce()
 
     async def _requests(self) -> AsyncIterator[log_pb2.AppendStreamRequest]:
+        # The batches wait for the stream's ID, and name it. A proxy that repeats the stream then lands nothing by the
+        # copy, so the queue's counts of attempts are true.
+        if self._greeting.bind:
+            yield self._greeting
+        while self._greeting.bind and not self._over:
+            await asyncio.wait([self._changes.next()])
         queue, request = self._queue, self._greeting
         while not self._over:
             may_begin = self._may_begin()

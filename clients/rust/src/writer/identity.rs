@@ -22,6 +22,8 @@ pub(super) struct Identity {
     /// There is none while the writer needs an epoch.
     pub writer: Option<api::Writer>,
     pub log_id: u64,
+    /// Whether the nodes can bind a stream.
+    pub binds: bool,
     /// Half of the time for which the log remembers an idle writer, unless the epoch cannot be renewed.
     renew_after: Option<Duration>,
     /// It is kept by both clocks, since the monotonic one stands still while a machine is suspended.
@@ -117,8 +119,13 @@ impl Shared {
         state.queue.replay_end = replay_end;
         let renewable = options.epoch.is_none() && bounds.dedup_window_ms > 0;
         let renew_after = renewable.then(|| Duration::from_millis(bounds.dedup_window_ms) / 2);
-        state.identity =
-            Identity { writer: Some(writer.clone()), log_id: bounds.log_id, renew_after, ..Default::default() };
+        state.identity = Identity {
+            writer: Some(writer.clone()),
+            log_id: bounds.log_id,
+            binds: bounds.binds_streams,
+            renew_after,
+            ..Default::default()
+        };
         state.identity.used(began);
         Ok(writer)
     }

@@ -36,6 +36,8 @@ pub(super) struct Attempt {
     number: u64,
     /// Wakes the connection, which takes requests from the queue as fast as it can send them.
     sender: Option<Waker>,
+    /// What the node has bound the stream with, until a request has named it.
+    stream_id: Option<u64>,
     heard: bool,
     /// The log takes nothing more from this identity.
     spent: bool,
@@ -95,8 +97,14 @@ async fn attempt(shared: &Arc<Shared>, retry: &mut Retry<'_>, shortcut: &mut Sho
     let writer = Some(shared.identify().await?);
     let connection = shortcut.acquire(&shared.target.router).await?;
     let _counted = shared.target.router.stream()?;
-    let greeting = api::AppendStreamRequest { log: shared.target.name.clone(), writer, ..Default::default() };
-    let requests = Requests { shared: shared.clone(), attempt: shared.lock().attempt.number, greeting: Some(greeting) };
+    let bind = shared.lock().identity.binds;
+    let greeting = api::AppendStreamRequest { log: shared.target.name.clone(), writer, bind, ..Default::default() };
+    let requests = Requests {
+        shared: shared.clone(),
+        attempt: shared.lock().attempt.number,
+        greeting: Some(greeting),
+        binding: false,
+    };
     let Err(end) = exchange(shared, &connection, requests, retry, shortcut).await;
     let end = shared.lock().conclude(end, shared.roams());
     match end {
@@ -144,6 +152,11 @@ async fn exchange(
             let closing = state.attempt.closing;
             return Err(if closing { End::Restart } else { Error::unknown("the node ended the stream").into() });
         };
+        if response.stream_id != 0 {
+            state.attempt.stream_id = Some(response.stream_id);
+            state.wake_sender();
+            continue;
+        }
         (state.attempt.heard, state.queue.crowded) = (true, response.crowded);
         connection.hear(response.routing.take());
         let (outcomes, held) = (mem::take(&mut response.outcomes), state.queue.memory());
@@ -175,6 +188,8 @@ struct Requests {
     shared: Arc<Shared>,
     attempt: u64,
     greeting: Option<api::AppendStreamRequest>,
+    /// The greeting has asked for the stream's ID, which has not come yet.
+    binding: bool,
 }
 
 impl Stream for Requests {
@@ -185,6 +200,17 @@ impl Stream for Requests {
         let State { queue, identity, attempt } = &mut *this.shared.lock();
         if attempt.number != this.attempt || attempt.closing {
             return Poll::Ready(None);
+        }
+        // The batches wait for the stream's ID, and name it. A proxy that repeats the stream then lands nothing by the
+        // copy, so the queue's counts of attempts are true.
+        if let Some(head) = this.greeting.take_if(|greeting| greeting.bind) {
+            this.binding = true;
+            return Poll::Ready(Some(Request { head, batches: Vec::new() }));
+        } else if let Some(stream_id) = attempt.stream_id.take() {
+            (this.greeting, this.binding) = (Some(api::AppendStreamRequest { stream_id, ..Default::default() }), false);
+        } else if this.binding {
+            attempt.sender = Some(cx.waker().clone());
+            return Poll::Pending;
         }
         // Only so many of the oldest batches may have a first attempt. The others would expire with the unresolved.
         let may_begin = if attempt.spent || queue.unresolved() && identity.aged() {

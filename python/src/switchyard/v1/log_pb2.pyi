@@ -214,6 +214,8 @@ class AppendStreamRequest(_message.Message):
     SETTLED_FIELD_NUMBER: _builtins.int
     PIPELINE_START_FIELD_NUMBER: _builtins.int
     INDEPENDENT_FIELD_NUMBER: _builtins.int
+    BIND_FIELD_NUMBER: _builtins.int
+    STREAM_ID_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     """The log and the writer are read from the first request only."""
     settled: _builtins.int
@@ -230,6 +232,12 @@ class AppendStreamRequest(_message.Message):
     """These batches are no pipeline: each lands or fails by itself. A named writer
     may still give its first sequence number as pipeline_start; see Error.forgotten.
     """
+    bind: _builtins.bool
+    """A proxy may repeat a stream, and what a node says of one copy does not hold for another. So if TailResponse has binds_streams,
+    send a first request with bind and no batches, wait for the response that has a stream_id, and give that in the next request.
+    A copy of the stream has another ID, and ends there with UNKNOWN. So each batch that is sent is then a single attempt.
+    """
+    stream_id: _builtins.int
     @_builtins.property
     def writer(self) -> Global___Writer: ...
     @_builtins.property
@@ -247,10 +255,12 @@ class AppendStreamRequest(_message.Message):
         settled: _builtins.int = ...,
         pipeline_start: _builtins.int = ...,
         independent: _builtins.bool = ...,
+        bind: _builtins.bool = ...,
+        stream_id: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["writer", b"writer"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "independent", b"independent", "log", b"log", "pipeline_start", b"pipeline_start", "settled", b"settled", "writer", b"writer"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "bind", b"bind", "independent", b"independent", "log", b"log", "pipeline_start", b"pipeline_start", "settled", b"settled", "stream_id", b"stream_id", "writer", b"writer"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -265,6 +275,7 @@ class AppendStreamResponse(_message.Message):
     STANDBY_ENDPOINT_FIELD_NUMBER: _builtins.int
     CROWDED_FIELD_NUMBER: _builtins.int
     ROUTING_FIELD_NUMBER: _builtins.int
+    STREAM_ID_FIELD_NUMBER: _builtins.int
     sequencer_endpoint: _builtins.str
     """Where the log's sequencer is, sent when that changes. A heavy writer saves a
     hop by going there.
@@ -278,6 +289,8 @@ class AppendStreamResponse(_message.Message):
     request in a turn. So that every writer's turn comes soon, keep one request unanswered,
     with up to 8 KiB or one batch, until a response comes without this.
     """
+    stream_id: _builtins.int
+    """The answer to bind, in a response that has nothing else."""
     @_builtins.property
     def outcomes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Outcome]:
         """The answers to the oldest unanswered batches. While any is unanswered, a
@@ -296,10 +309,11 @@ class AppendStreamResponse(_message.Message):
         standby_endpoint: _builtins.str = ...,
         crowded: _builtins.bool = ...,
         routing: Global___Routing | None = ...,
+        stream_id: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["routing", b"routing"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["crowded", b"crowded", "outcomes", b"outcomes", "routing", b"routing", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["crowded", b"crowded", "outcomes", b"outcomes", "routing", b"routing", "sequencer_endpoint", b"sequencer_endpoint", "standby_endpoint", b"standby_endpoint", "stream_id", b"stream_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -768,6 +782,7 @@ class TailResponse(_message.Message):
     LOST_TO_FIELD_NUMBER: _builtins.int
     IGNORED_IDS_FIELD_NUMBER: _builtins.int
     COPY_FIELD_NUMBER: _builtins.int
+    BINDS_STREAMS_FIELD_NUMBER: _builtins.int
     tail: _builtins.int
     trim_point: _builtins.int
     """The first readable position, as far as this node has heard."""
@@ -786,6 +801,8 @@ class TailResponse(_message.Message):
     """A log keeps its ID when the metadata is restored, but its cluster gets a new one."""
     lost_to: _builtins.int
     """The end of the last gap that an accepted loss has left, as far as this node has heard."""
+    binds_streams: _builtins.bool
+    """Every node answers AppendStreamRequest.bind. It is set from cluster version 4 on."""
     @_builtins.property
     def ancestor_ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The clusters that this one was restored from, directly or not. An empty ID stands for any that are not known."""
@@ -813,10 +830,11 @@ class TailResponse(_message.Message):
         lost_to: _builtins.int = ...,
         ignored_ids: _abc.Iterable[_builtins.str] | None = ...,
         copy: Global___CopyState | None = ...,
+        binds_streams: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["copy", b"copy"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "cluster_id", b"cluster_id", "copy", b"copy", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "ignored_ids", b"ignored_ids", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "binds_streams", b"binds_streams", "cluster_id", b"cluster_id", "copy", b"copy", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "ignored_ids", b"ignored_ids", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
