@@ -4,7 +4,7 @@ BUILD   := CGO_ENABLED=0 go build -trimpath
 LDFLAGS := -X main.version=$(VERSION)
 
 # Every target with a description is a command, and not a file.
-.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) clusters compile computing modules unit-simulated unit-timed quick-unit quick-sim rust-build rust-tests
+.PHONY: $(shell sed -n 's/^\([a-z0-9-]*\):.*\#\# .*/\1/p' Makefile) suite go-tools quick-unit quick-sim
 
 ##@ Using it
 
@@ -30,22 +30,15 @@ release: ## Build an archive of the stripped binary for each of PLATFORMS, and t
 
 ##@ Checking a change
 
-# Many tests start a cluster, and its nodes rightly take a starved peer for a dead one. So few of those run at once,
-# what they need is compiled before the first starts, and no other cluster runs beside the tests from outside.
-CORES    ?= $(shell tools/cores.sh)
-PACKAGES ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
-PARALLEL ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
-BESIDE   ?= $(shell echo $$(( $(CORES) < 8 ? 1 : 3 )))
+# SUITE is the scheduler in test/suite. RUN picks its jobs by name, and ARGS has its other flags.
+SUITE    := CGO_ENABLED=0 go -C test build -buildvcs=false -o ../bin/suite/suite ./suite && exec bin/suite/suite $(ARGS)
+PARALLEL ?= $(shell echo $$(( ($$(tools/cores.sh) + 3) / 4 )))
 TIMEOUT  := $(shell echo $$(( 30 + 240 / $(PARALLEL) )))m
-RACE     := test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout $(TIMEOUT)
-
-# Some checks only compute, so no delay can fail them. A large machine runs those beside the clusters, on a quarter of
-# its cores and at the lowest priority. A small machine runs them afterwards, on all its cores.
-LANES     := $(shell echo $$(( $(CORES) < 24 ? 1 : 2 )))
-COMPUTING := $(shell echo $$(( $(CORES) < 24 ? $(CORES) : $(CORES) / 4 )))
 
 # These modules have dependencies that the binary does without. The test rigs are one too, in test/.
 MODULES := replica/raftfsm examples/pebblekv examples/raftloglet
+# These tools are the project's own code, which lint checks too. Two of them are for Linux.
+RIGS    := tools/alerts $(if $(filter Linux,$(shell uname)),tools/diskrig tools/squeezefs)
 
 # No test has an account with AWS, so none should go looking for this machine's.
 export AWS_EC2_METADATA_DISABLED = true
@@ -63,77 +56,52 @@ quick-sim:
 	go -C test test ./layers
 	go -C test test ./sim -run 'TestSeeds$$' -seeds 100
 
-# stages runs some targets in turn, even after one has failed. report then lists the tests of open bugs that failed as expected.
-test test-load: export KNOWN_BUGS_REPORT = $(CURDIR)/bin/known-bugs.txt
-stages = export MAKEFLAGS=k; status=0; \
-	for stage in $(1); do began=$$(date +%s); $(2) $(MAKE) --no-print-directory $$stage || status=1; echo "make $$stage took $$(($$(date +%s) - began)) s"; done; \
-	exit $$status
-report = mkdir -p bin && : > $(KNOWN_BUGS_REPORT); trap 'sort $(KNOWN_BUGS_REPORT)' EXIT; $(stages)
+test: suite ## Run the light tests, in under ten minutes on four cores. They need only Go. Try RUN=Swap.
+test-all: suite ## Run every check, with the race detector and the other clients. It first says what it needs to install.
+test-load: suite ## Run only the floods, and the tests that bound waits and memory. They need a large, idle machine.
+test-costs: suite ## Run everything, and write what each test takes to test/suite/costs.txt. RUN works here too.
 
-test: tools build ## Run every test of behavior. It first says what it needs to install.
-	@$(call report,'-j $(BESIDE) rust-build compile' '-j $(LANES) clusters computing')
+# The tiers that one command names share a run, in which no test runs twice.
+TIERS := $(filter test test-all test-load test-costs,$(MAKECMDGOALS))
 
-test-load: tools build ## Run the floods, and the tests that bound waits and memory. They need a large, idle machine.
-	@$(call report,floods e2e-plain)
+suite: $(if $(filter-out test,$(TIERS)),tools)
+	@$(SUITE) $(if $(filter test-costs,$(TIERS)),-measure) -run '$(value RUN)' $(TIERS)
 
-compile:
-	@for module in . test $(MODULES); do go -C $$module list -race -export -test ./... >/dev/null || exit 1; done
-	go build ./...
-	python/check.sh install
-
-clusters:
-	@$(call stages,e2e rig-tests conformance '-j $(BESIDE) unit-timed python rust-tests modules')
-
-computing:
-	@export GOMAXPROCS=$(COMPUTING); $(call stages,spec unit-simulated lint scenarios sim,nice -n 19)
-
-tools: ## Install what 'make test' needs. With INSTALL=no, system packages are only listed.
+tools: ## Install the system packages that 'make test-all' needs. With INSTALL=no, they are only listed.
 	@echo "The checks build pinned Go tools into Go's cache (etcd, buf, staticcheck and a rule checker), and put Python packages in python/.venv and crates in cargo's cache."
-	@tools/install.sh gcc libc6-dev chromium curl jq iproute2 nftables spin python3 python3-venv
+	@tools/install.sh gcc libc6-dev chromium curl elfutils jq iproute2 nftables spin python3 python3-venv
+
+go-tools:
 	@for tool in etcdctl etcdutl server; do go -C tools/etcd tool -n $$tool >/dev/null || exit 1; done
 	@go -C tools/alerts tool -n alerts >/dev/null
-	@go -C tools/diskrig mod download
+	@go -C tools/diskrig list -export ./... >/dev/null
 
 lint: ## Check the format of the code, vet it, and check the .proto files against the latest release's.
 	@unformatted=$$($(TOOL) gofumpt -l .) && test -z "$$unformatted" || { echo "run gofumpt on: $$unformatted"; exit 1; }
-	go vet ./... && go -C test vet ./...
-	$(TOOL) staticcheck ./... && cd test && $(TOOL) staticcheck ./...
+	@staticcheck=$$($(TOOL) -n staticcheck) && for module in . test $(MODULES) $(RIGS); do \
+		echo "go vet and staticcheck in $$module" && (cd $$module && go vet ./... && $$staticcheck ./...) || exit 1; \
+	done
 	$(TOOL) buf lint api
 	$(TOOL) buf breaking api --against api/released.binpb
 
-unit: unit-timed unit-simulated modules ## Test the packages, with the race detector.
+unit: tools ## Test the packages, with the race detector.
+	@$(SUITE) -run '^race ([^t]|tools/)' test-all
 
-# The tests of these packages take minutes, and all of them run on a simulated clock.
-SIMULATED := $(addprefix ./internal/,control/repair cluster/health log/virtuallog flow/headroom)
-# Of the other packages, these take longest, and so they start first.
-LONGEST := ./configdb ./internal/meta/embedded ./client ./internal/loglets/quorum ./docs ./internal/harness/verify
+floods: tools ## Flood the binary with greedy clients, with the race detector.
+	@$(SUITE) -run '^race ' test-load
 
-unit-timed:
-	@go $(RACE) -p $$(( $(PACKAGES) + $(PACKAGES) / 4 )) $$(go list $(LONGEST) ./... | grep -vxF "$$(go list $(SIMULATED))")
+e2e: tools ## Test the binary from outside, with the race detector.
+	@$(SUITE) -run '^race test/e2e ' test-all
 
-unit-simulated:
-	go test -race -p $$(( ($(COMPUTING) + 1) / 2 )) -timeout $(TIMEOUT) $(SIMULATED)
-
-modules:
-	@status=0; for module in $(MODULES); do go -C $$module $(RACE) ./... || status=1; done; go -C tools/squeezefs test . || status=1; exit $$status
-
-FLOODS := ^($(shell sed -n 's/^func \(Test[A-Za-z0-9_]*\).*/\1/p' test/e2e/flood_test.go test/e2e/greed_test.go | paste -s -d '|' -))$$
-
-floods: ## Flood the binary with greedy clients, with the race detector.
-	go -C test $(RACE) -run '$(FLOODS)' ./e2e
-
-e2e: ## Test the binary from outside, with the race detector.
-	go -C test $(RACE) -parallel $$(( $(PARALLEL) + $(PARALLEL) / 4 )) -skip '$(FLOODS)' ./e2e
-
-rig-tests: ## Run the fixed stories of restores, and the tests of the rigs.
-	go -C test $(RACE) $$(go -C test list ./restores ./... | grep -Ev '/test/(e2e|sim|conformance)$$')
+rig-tests: tools ## Run the fixed stories of restores, and the tests of the rigs.
+	@$(SUITE) -run '^race test/(benchmarks|dbload|largelog|layers|restores|sim/planted|sizing|suite) ' test-all
 
 conformance: ## Check the Go, Python and Rust clients against real nodes under faults, or another client with DRIVER='COMMAND'.
-	$(if $(DRIVER),,python/check.sh install && clients/rust/check.sh driver)
+	$(if $(DRIVER),,for step in 'python/check.sh install' 'clients/rust/check.sh driver'; do $$step || [ $$? = 77 ] || exit 1; done)
 	go -C test test -race -count 1 -parallel $$(( 2 * $(PARALLEL) )) -timeout $(TIMEOUT) ./conformance $(if $(DRIVER),-driver '$(DRIVER)') $(ARGS)
 
-e2e-plain: ## Run the tests from outside that bound waits and memory, without the race detector.
-	JOBS=$${JOBS:-$$(( $(PACKAGES) + $(PACKAGES) / 2 ))} test/e2e/plain.sh
+e2e-plain: tools ## Run the tests from outside that bound waits and memory, without the race detector.
+	@$(SUITE) -run '^plain ' test-load
 
 # An earlier build gets no name, like the one that the tests make, since nothing may tell builds apart by their names.
 bin/switchyard-%:
@@ -149,11 +117,8 @@ upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 bin/switchyard-a95
 	$(call upgrade-from,a9582569,2,AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad|AHalfUpgradedCluster|TheEarlierBuild)
 	$(call upgrade-from,fcf9d654,3,AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad)
 
-# A simulated cluster runs one goroutine at a time, so the race detector can find only what clusters share, which the
-# sweep shows. The simulator's other tests run without it: with it they take over eight minutes and 20 GB.
 scenarios: ## Run the simulator's scenario tests.
-	go -C test test -race ./sim -run 'TestSeeds$$' -timeout $(TIMEOUT)
-	go -C test test ./sim -timeout $(TIMEOUT)
+	@$(SUITE) -run '^(plain|race) test/sim ' test-all
 
 SEEDS ?= 2000
 
@@ -170,19 +135,13 @@ restores: ## Tell STORIES random stories of restores on real nodes, from the see
 	go -C test test ./restores -parallel $(PARALLEL) -timeout 0 -seed $(FIRST) -seeds $(STORIES)
 
 spec: ## Check the models of the handover with Spin, and that they catch planted mistakes.
-	JOBS=$${JOBS:-$$(( $(PACKAGES) + 1 ))} spec/check.sh
+	@$(SUITE) -run '^spec ' test-all
 
-python: build ## Check the Python client, against real clusters.
-	python/check.sh
+python: ## Check the Python client, against real clusters.
+	@$(SUITE) -run '^(lint )?python' test-all
 
-rust: build rust-build ## Check the Rust client and its example, against real clusters.
-	@$(MAKE) --no-print-directory rust-tests
-
-rust-build:
-	clients/rust/check.sh build
-
-rust-tests:
-	clients/rust/check.sh test
+rust: ## Check the Rust client and its example, against real clusters.
+	@$(SUITE) -run '^rust ' test-all
 
 planted: rigs ## Plant bugs one at a time, and say which check catches each. Each takes minutes, and all of them many hours; try ARGS='-quick no-sync'.
 	bin/planted $(ARGS)

@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 func TestEtcdctl(t *testing.T) {
 	t.Parallel()
-	binary := strings.TrimSpace(string(must(exec.Command("go", "-C", "../tools/etcd", "tool", "-n", "etcdctl").Output())(t)))
+	binary := localtest.Tool(t, "etcd", "etcdctl")
 	ctx, log := testContext(t), newLog(t, startCluster(t))
 	endpoints := serve(t, log, configdb.Config{}) + "," + serve(t, log, configdb.Config{})
 	command := func(args string) *exec.Cmd {

@@ -27,7 +27,7 @@ import (
 )
 
 func runTool(t *testing.T, name string, args ...string) {
-	binary := strings.TrimSpace(string(must(exec.Command("go", "-C", "../tools/etcd", "tool", "-n", name).Output())(t)))
+	binary := localtest.Tool(t, "etcd", name)
 	output, err := exec.CommandContext(t.Context(), binary, args...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }

@@ -58,7 +58,7 @@ if ! have_spin; then
 		exit 1
 	fi
 	echo "spec: SKIPPED; install spin and gcc to check the models"
-	exit 0
+	exit 77 # which test/suite reports as a skip
 fi
 
 check_all() { grep '^[a-z]' "$spec/$1" | xargs -L 1 -P "${JOBS:-2}" "$spec/check.sh"; }

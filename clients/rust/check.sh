@@ -14,8 +14,8 @@ export CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0
 command -v cargo >/dev/null || ../../tools/install.sh cargo-web rustfmt-web rust-web-clippy gcc libc6-dev git
 if ! command -v cargo >/dev/null; then
 	echo "rust: SKIPPED, for it needs cargo, with clippy and rustfmt" >&2
-	[[ ${CI:-} != true ]]
-	exit
+	[[ ${CI:-} != true ]] || exit 1
+	exit 77 # which test/suite reports as a skip
 fi
 
 # Prints the README's block of code in a language.
@@ -54,6 +54,6 @@ build)
 	"${repository[@]}" commit --quiet --no-gpg-sign --no-verify --message check
 	install_from git "--git file://$outside/switchyard.git"
 	;;
-test) cargo test --locked --workspace --lib --test '*' --no-fail-fast -- --test-threads 1 ;;
+test) CARGO_TERM_QUIET=false cargo test --locked --workspace --lib --test '*' --no-fail-fast -- --test-threads 1 ;;
 *) echo "usage: $0 driver|bench|build|test" >&2 && exit 2 ;;
 esac

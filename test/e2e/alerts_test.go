@@ -31,11 +31,6 @@ import (
 
 const alertRules = "../../deploy/prometheus/alerts.yaml"
 
-// alertsTool is tools/alerts, which has Prometheus's rule engine.
-var alertsTool = sync.OnceValues(func() ([]byte, error) {
-	return exec.Command("go", "-C", "../../tools/alerts", "tool", "-n", "alerts").Output()
-})
-
 // A prometheus evaluates the alert rules on what a running cluster's nodes report.
 type prometheus struct {
 	t     *testing.T
@@ -66,7 +61,7 @@ func (p *prometheus) firing(after time.Duration) (names []string) {
 		scrapes.Before = p.scrape()
 	}
 	scrapes.After = p.scrape()
-	tool := exec.Command(strings.TrimSpace(string(must(alertsTool())(p.t))), alertRules, after.String())
+	tool := exec.Command(localtest.Tool(p.t, "alerts", "alerts"), alertRules, after.String())
 	tool.Stdin, tool.Stderr = bytes.NewReader(must(json.Marshal(scrapes))(p.t)), p.t.Output()
 	var summaries map[string]string
 	require.NoError(p.t, json.Unmarshal(must(tool.Output())(p.t), &summaries))

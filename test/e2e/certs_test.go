@@ -114,7 +114,7 @@ func startEtcdOf(t *testing.T, theirs string) (url, identity string) {
 	run, first := command{t: t}, localtest.Ports(t)
 	run.ok("certs", "--dir", theirs, "etcd=127.0.0.1", "user=127.0.0.1")
 	store, peer := fmt.Sprint("https://127.0.0.1:", first+100), fmt.Sprint("http://127.0.0.1:", first+101)
-	binary := strings.TrimSpace(string(must(exec.Command("go", "-C", "../../tools/etcd", "tool", "-n", "server").Output())(t)))
+	binary := localtest.Tool(t, "etcd", "server")
 	etcd := exec.CommandContext(t.Context(), binary, "--data-dir", t.TempDir(), "--listen-client-urls", store, "--advertise-client-urls", store,
 		"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster", "default="+peer, "--client-cert-auth",
 		"--trusted-ca-file", theirs+"/ca.crt", "--cert-file", theirs+"/etcd/tls.crt", "--key-file", theirs+"/etcd/tls.key")

@@ -50,7 +50,7 @@ func testDatabaseEndpoint(t *testing.T, c *secureCluster, strangers map[string]a
 		}
 	}
 
-	binary := strings.TrimSpace(string(must(exec.Command("go", "-C", "../../tools/etcd", "tool", "-n", "etcdctl").Output())(t)))
+	binary := localtest.Tool(t, "etcd", "etcdctl")
 	etcdctl := func(token accessToken, args ...string) string {
 		args = append(args, "--endpoints", endpoint, "--cacert", c.Manifest().CA, "--auth-jwt-token", token.text, "--command-timeout=1m", "--dial-timeout=1m")
 		output, _ := exec.CommandContext(bounded(t), binary, args...).CombinedOutput()

@@ -19,7 +19,7 @@ import (
 func startStockEtcd(t *testing.T, flags ...string) *grpc.ClientConn {
 	port := localtest.Ports(t)
 	endpoint, peer := fmt.Sprint("127.0.0.1:", port), fmt.Sprint("http://127.0.0.1:", port+1)
-	binary := strings.TrimSpace(string(must(exec.Command("go", "-C", "../../tools/etcd", "tool", "-n", "server").Output())(t)))
+	binary := localtest.Tool(t, "etcd", "server")
 	etcd := exec.CommandContext(t.Context(), binary, append(flags, "--data-dir", t.TempDir(),
 		"--listen-client-urls", "http://"+endpoint, "--advertise-client-urls", "http://"+endpoint,
 		"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster", "default="+peer)...)

@@ -53,7 +53,7 @@ func TestANodeThatIsCutOffFromTheStoreRefusesARevokedToken(t *testing.T) {
 	run, dir, first := command{t: t}, t.TempDir(), localtest.Ports(t)
 	run.ok("certs", "--dir", dir, "a=127.0.0.1", "b=127.0.0.1", "c=127.0.0.1", "etcd=127.0.0.1")
 	store, peer := fmt.Sprint("127.0.0.1:", first+100), fmt.Sprint("http://127.0.0.1:", first+101)
-	binary := strings.TrimSpace(string(must(exec.Command("go", "-C", "../../tools/etcd", "tool", "-n", "server").Output())(t)))
+	binary := localtest.Tool(t, "etcd", "server")
 	etcd := exec.CommandContext(t.Context(), binary, "--data-dir", t.TempDir(), "--listen-client-urls", "https://"+store, "--advertise-client-urls", "https://"+store,
 		"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster", "default="+peer, "--client-cert-auth",
 		"--trusted-ca-file", dir+"/ca.crt", "--cert-file", dir+"/etcd/tls.crt", "--key-file", dir+"/etcd/tls.key")

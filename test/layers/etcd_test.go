@@ -23,7 +23,7 @@ const upgradeSteps = `Package internal/meta/embedded depends on internals that a
 1. Read the new source for each private field, log message, format and behavior in internal/meta/embedded/doc.go.
    A field that has moved fails every test there. A field that is used differently, or a message that bbolt has reworded, may fail none.
 2. Compare embed.StartEtcd with startServer, and pass on any new setting.
-3. Run "make test" where /dev/fuse can be opened, so that the tests of bad disks run. Then run "make test-load" and "bin/switchyard verify --duration 5m".
+3. Run "make test-all" where /dev/fuse can be opened, so that the tests of bad disks run. Then run "bin/switchyard verify --duration 5m".
 4. Run "make upgrade-check", in which members of both versions share a cluster.`
 
 func TestEtcdIsTheVersionWhoseInternalsWereVerified(t *testing.T) {

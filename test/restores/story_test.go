@@ -24,7 +24,7 @@ var (
 	binary    = flag.String("binary", "", "the switchyard to test, instead of this tree's")
 )
 
-// usualSeeds are the stories of 'make test'. Between them they catch the bugs of test/sim/planted/restores.go.
+// usualSeeds are the stories of 'make test-all'. Between them they catch the bugs of test/sim/planted/restores.go.
 // A new draw changes every seed's story, so plant those again after adding one.
 var usualSeeds = []uint64{18, 19, 24, 27, 28, 32, 39}
 

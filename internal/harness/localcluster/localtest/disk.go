@@ -26,6 +26,9 @@ func DiskRig(t testing.TB) string {
 // BuildDiskRig is [DiskRig] for a test that can do without.
 func BuildDiskRig(t testing.TB) (string, error) {
 	t.Helper()
+	if onlyGo() {
+		return "", errors.New("'make test' builds no tools, and 'make test-all' does")
+	}
 	if runtime.GOOS != "linux" {
 		return "", localcluster.ErrNoFUSE
 	}

@@ -123,9 +123,17 @@ var (
 )
 
 // build keeps the binary in the tree's bin directory, where the go command finds it
-// up to date for all but the first of a suite's packages.
+// up to date for all but the first of a suite's packages. The scheduler in test/suite
+// builds both binaries before any test, and says where they are.
 func build(race bool) (string, error) {
 	os.Setenv("GOGC", "100") // A suite has too many nodes for each to keep a large heap warm.
+	name, flags := "switchyard", []string{"build", "-buildvcs=false"}
+	if race {
+		name, flags = name+"-race", append(flags, "-race")
+	}
+	if built := os.Getenv("SWITCHYARD_TEST_BUILT"); built != "" {
+		return filepath.Join(built, name), nil
+	}
 	root, err := treeRoot()
 	if err != nil {
 		return "", err
@@ -134,10 +142,7 @@ func build(race bool) (string, error) {
 		return "", err
 	}
 
-	path, flags := filepath.Join(root, "bin", "test", "switchyard"), []string{"build", "-buildvcs=false"}
-	if race {
-		path, flags = path+"-race", append(flags, "-race")
-	}
+	path := filepath.Join(root, "bin", "test", name)
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err
 	}
