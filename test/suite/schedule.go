@@ -13,35 +13,69 @@ type budget struct {
 	megabytes, disk int
 }
 
-// A claim is what a job holds of the budget while it runs.
+// The resources that a job holds while it runs.
 //
 // The cores are counted twice. Busy cores are those that the job is expected to use. Reserved cores
 // include room for its bursts, and no other job that reads a real clock is given them. A computing
 // job reserves none: it runs at the lowest priority, in whatever time the others leave.
-type claim struct {
-	busy, reserved  float64
-	megabytes, disk int
+const (
+	busyCores = iota
+	reservedCores
+	memory
+	diskSpace
+	resources
+)
+
+// A claim is an amount of each resource.
+type claim [resources]float64
+
+func (b budget) whole() claim {
+	return claim{busyCores: b.cores, reservedCores: b.cores, memory: float64(b.megabytes), diskSpace: float64(b.disk)}
 }
 
 // clusterDisk is less than one member of etcd takes.
 const clusterDisk = 100
 
 // claimOf never exceeds the budget, so a job that is too large for the machine runs by itself.
-func claimOf(j *job, b budget) claim {
-	c := claim{busy: max(j.cost.cores, 0.2), megabytes: max(j.cost.megabytes, 50), disk: j.cost.disk}
+func claimOf(j *job, whole claim) claim {
+	c := claim{busyCores: max(j.cost.cores, 0.2), memory: max(float64(j.cost.megabytes), 50), diskSpace: float64(j.cost.disk)}
 	switch j.class {
 	case ordinary:
-		c.reserved = c.busy * 1.25
-		if c.disk >= clusterDisk {
+		c[reservedCores] = c[busyCores] * 1.25
+		if j.cost.disk >= clusterDisk {
 			// Clusters also wait for each other's syncs, so there are at most two to a core.
-			c.reserved = max(c.reserved, 0.5)
+			c[reservedCores] = max(c[reservedCores], 0.5)
 		}
 	case bounded:
-		c.reserved = max(2, math.Ceil(c.busy*1.25))
+		c[reservedCores] = max(2, math.Ceil(c[busyCores]*1.25))
 	case lone:
-		c.busy, c.reserved = b.cores, b.cores
+		return whole
 	}
-	return claim{min(c.busy, b.cores), min(c.reserved, b.cores), min(c.megabytes, b.megabytes), min(c.disk, b.disk)}
+	for r := range c {
+		c[r] = min(c[r], whole[r])
+	}
+	return c
+}
+
+// take subtracts a claim from what is free, if it fits. If not, what it lacks is kept for it: later
+// jobs find none of that resource, or else a large job would wait until all the small ones had ended.
+func (free *claim) take(c claim) bool {
+	fits := true
+	for r := range c {
+		if c[r] > 0 && c[r] > free[r] {
+			fits, free[r] = false, 0
+		}
+	}
+	if fits {
+		free.subtract(c)
+	}
+	return fits
+}
+
+func (free *claim) subtract(c claim) {
+	for r := range c {
+		free[r] -= c[r]
+	}
 }
 
 // schedule runs jobs until all have ended or ctx has. Each job must come after those that it needs.
@@ -53,12 +87,10 @@ func schedule(ctx context.Context, jobs []*job, b budget, run func(context.Conte
 	}
 	waiting, running, ends := longestFirst(jobs), map[*job]claim{}, make(chan end)
 	for {
-		var held claim
+		free := b.whole()
 		for _, c := range running {
-			held.add(c)
+			free.subtract(c)
 		}
-		// Once a job does not fit, no later one may take what it waits for, or it would start last.
-		full, reservedFull := ctx.Err() != nil, false
 		waiting = slices.DeleteFunc(waiting, func(j *job) bool {
 			if slices.ContainsFunc(j.needs, func(need *job) bool { return need.result == nil }) {
 				return false
@@ -68,20 +100,13 @@ func schedule(ctx context.Context, jobs []*job, b budget, run func(context.Conte
 				ended(j)
 				return true
 			}
-			c := claimOf(j, b)
-			switch {
-			case full, reservedFull && c.reserved > 0:
-			case held.reserved+c.reserved > b.cores:
-				reservedFull = true
-			case held.busy+c.busy > b.cores, held.megabytes+c.megabytes > b.megabytes, held.disk+c.disk > b.disk:
-				full = true
-			default:
-				held.add(c)
-				running[j] = c
-				go func() { ends <- end{j, run(ctx, j)} }()
-				return true
+			c := claimOf(j, b.whole())
+			if ctx.Err() != nil || !free.take(c) {
+				return false
 			}
-			return false
+			running[j] = c
+			go func() { ends <- end{j, run(ctx, j)} }()
+			return true
 		})
 		if len(running) == 0 {
 			return
@@ -93,10 +118,6 @@ func schedule(ctx context.Context, jobs []*job, b budget, run func(context.Conte
 			ended(e.job)
 		}
 	}
-}
-
-func (c *claim) add(other claim) {
-	*c = claim{c.busy + other.busy, c.reserved + other.reserved, c.megabytes + other.megabytes, c.disk + other.disk}
 }
 
 // longestFirst orders the jobs by the longest chain that each begins, which keeps a job ahead of
