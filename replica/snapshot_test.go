@@ -344,25 +344,24 @@ func TestSnapshotOfAnotherLogIsRefusedWhereTheLogIsTrimmedToIt(t *testing.T) {
 }
 
 func TestReplicasTakeTurnsToSnapshot(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000})
-		var (
-			writes  atomic.Int32
-			members []member
-		)
-		for range 5 {
-			members = append(members, db.start(&tally{onWriting: func() { writes.Add(1) }}))
-		}
-		for round, m := range members {
-			_, err := m.Propose(db.ctx, make([]byte, 1000))
-			require.NoError(t, err)
-			require.Eventually(t, func() bool { return int(writes.Load()) > round }, testTimeout, time.Millisecond)
-		}
-		for _, m := range members {
-			m.Close()
-		}
-		require.EqualValues(t, len(members), writes.Load())
-	})
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000})
+	var (
+		writes  atomic.Int32
+		members []member
+	)
+	for range 5 {
+		members = append(members, db.start(&tally{onWriting: func() { writes.Add(1) }}))
+	}
+	for round, m := range members {
+		_, err := m.Propose(db.ctx, make([]byte, 1000))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return int(writes.Load()) > round }, testTimeout, time.Millisecond)
+	}
+	for _, m := range members {
+		m.Close()
+	}
+	require.EqualValues(t, len(members), writes.Load())
 }
 
 func TestAReplicaOfADeletedLogDoesNotReadByItsSuccessorsTail(t *testing.T) {
@@ -384,23 +383,22 @@ func TestAReplicaOfADeletedLogDoesNotReadByItsSuccessorsTail(t *testing.T) {
 
 // The turns here go on for several head starts, so the others' waits end in the middle of later turns.
 func TestAHeadStartHoldsForEachTurn(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000, ReportInterval: time.Second})
-		writers := make(chan string, 100)
-		var members []member
-		for _, name := range []string{"a", "b", "c", "d", "e"} {
-			members = append(members, db.startDisk(name, &disk{tally: &tally{onWriting: func() { writers <- name }}}))
+	t.Parallel()
+	db := newDatabase(t, switchyardtest.Start(t).Client(), replica.Config{Snapshots: blob.Directory(t.TempDir()), SnapshotBytes: 1000, ReportInterval: time.Second})
+	writers := make(chan string, 100)
+	var members []member
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		members = append(members, db.startDisk(name, &disk{tally: &tally{onWriting: func() { writers <- name }}}))
+	}
+	last := ""
+	for began := time.Now(); time.Since(began) < 4*time.Second; {
+		due := time.Now()
+		_, err := members[0].Propose(db.ctx, make([]byte, 1000))
+		require.NoError(t, err)
+		writer := <-writers
+		if writer != last {
+			require.GreaterOrEqual(t, time.Since(due), time.Second, "%s took the turn without waiting for %q", writer, last)
 		}
-		last := ""
-		for began := time.Now(); time.Since(began) < 4*time.Second; {
-			due := time.Now()
-			_, err := members[0].Propose(db.ctx, make([]byte, 1000))
-			require.NoError(t, err)
-			writer := <-writers
-			if writer != last {
-				require.GreaterOrEqual(t, time.Since(due), time.Second, "%s took the turn without waiting for %q", writer, last)
-			}
-			last = writer
-		}
-	})
+		last = writer
+	}
 }
