@@ -121,6 +121,7 @@ func (a *auditor) chainChanged(name string) {
 	}
 	if log == nil {
 		log = &auditedLog{chain: c, table: dedup.NewTable(w.plan.Limits)}
+		log.table.Generation = c.FenceInForce().Generation // A deleted log of the name may have left it one.
 		if first := c.FirstPosition(); first > 0 {
 			log.table.Skip(first)
 		}
