@@ -189,6 +189,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
 | [A shorter test suite](test-tiers.md) | What only computes runs beside the clusters, and three failures by chance had three causes |
 | [Fixed seeds, and a sweep](seeds.md) | Seeds with busy loops, and the plan of every seed that has failed |
+| [The databases' tests on a simulated clock](simulated-clock.md) | 166 tests take a tenth of the time, and which stay on real nodes |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
 
 | Records of runs | |
