@@ -116,6 +116,8 @@ func (f *copyFlags) switchOver(cmd *cobra.Command, other *otherCluster, standby 
 		return at, nil
 	} else if cmd.Context().Err() != nil {
 		err = errInterrupted
+	} else if errors.Is(err, logcopy.ErrSucceeded) {
+		return 0, err
 	}
 	if mayBeStopped {
 		return 0, fmt.Errorf("%w; the source may be stopped: run this command again to finish, or to call it off, "+

@@ -7,7 +7,10 @@ Found by a model reviewing the limits, a loss. **Fixed.**
 - **Fix.** `log promote` [copies what it can, stops the source, copies the rest](../../internal/logcopy/switchover.go), and promotes only at the stopped source's tail. If it cannot, it fails, unless it is given `--source-lost`.
   A standby records its source's endpoints, so the command needs no new flag between clusters without TLS. No node can reach the source, so the bare `Promote` call must be confirmed.
 - **The stop** is a reset of the fence to its highest value, at which a sequencer now refuses every append. Only cluster version 4 proves that every sequencer does.
-- **Tests.** `switch_over_test.go` in `test/e2e`.
+- **Attack.** A model testing the fix promoted a second standby of the stopped source. Both copies acknowledged one position, and the command said that nothing was missing. Only a sentence in a document forbade that.
+  Now a promotion sets a cursor on the source between the stop and its last step, and fails if it finds another standby's for that tail. Of two at once both may fail, and each names the cursor to delete.
+  Refusing every source that is stopped already would have refused a command that is run again, too.
+- **Tests.** `switch_over_test.go` and `two_standbys_test.go` in `test/e2e`.
 
 | How to stop a log | Verdict |
 |---|---|

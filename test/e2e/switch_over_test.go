@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,6 +73,7 @@ func TestAPromotionStopsItsSourceAndLosesNoAppend(t *testing.T) {
 		require.Equal(t, entry, copied[position.(uint64)])
 	}
 	requireAppend(t, standby, "own", at)
+	cursors[fmt.Sprintf("promoted-at-%d-%016x", at, must(standby.Bounds(bounded(t)))(t).LogId)] = math.MaxInt64
 	require.Equal(t, cursors, must(source.Cursors(bounded(t), ""))(t))
 
 	swap(t, source, "striped")

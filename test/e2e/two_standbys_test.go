@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/api"
+)
+
+func TestOnlyOneStandbyTakesItsSourcesPlace(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	run, source := c.command(t), c.createLog(t, "orders", nil, "first")
+	west, north := c.client.Log("west"), c.client.Log("north")
+	keepStandby(t, run, west, 1)
+	keepStandby(t, run, north, 1)
+	run.ok("log", "promote", "west", "--yes")
+	requireAppend(t, west, "only here", 1)
+
+	said := run.fails("log", "promote", "north", "--yes")
+	require.Contains(t, said, "another standby")
+	require.NotContains(t, said, "reset-fence")
+	_, err := north.Append(bounded(t), []byte("the same position"))
+	requireError(t, api.Error_FORBIDDEN, err)
+	requireStopped(t, source)
+
+	// The advice for a promotion that was called off works as it is printed.
+	run.ok("log", "delete", "west", "--yes")
+	run.ok(strings.Fields(strings.Split(said, "'")[1])[1:]...)
+	run.ok("log", "promote", "north", "--yes")
+	requireAppend(t, north, "own", 1)
+}
+
+func TestOfStandbysThatArePromotedAtOnceAtMostOneIs(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	run, names := c.command(t), []string{"west", "north", "south"}
+	c.createLog(t, "orders", nil, "first")
+	for _, name := range names {
+		keepStandby(t, run, c.client.Log(name), 1)
+	}
+	var operators sync.WaitGroup
+	for _, name := range names {
+		operators.Go(func() { run.run([]string{"log", "promote", name, "--yes"}) })
+	}
+	operators.Wait()
+	var promoted []string
+	for _, name := range names {
+		if must(c.client.Log(name).Bounds(bounded(t)))(t).Copy.PromotedAt != nil {
+			promoted = append(promoted, name)
+		}
+	}
+	require.LessOrEqual(t, len(promoted), 1, "%v", promoted)
+}
