@@ -157,6 +157,8 @@ type crossing[R any] struct {
 	// chosen says that an operator has vouched for the replica's state.
 	chosen       bool
 	heardVouches vouches
+	// outdone counts down the rounds for which a vouch for this name is meant for another replica, which has the name too and is further on.
+	outdone int
 	// asked is when the replica last logged that it waits for that.
 	asked time.Time
 	// promised is the furthest snapshot that was announced in this round.
@@ -446,13 +448,14 @@ func (c *crossing[R]) exchange(holding, waits bool) error {
 // listen ends a round, by reading what has been said since the last.
 func (c *crossing[R]) listen() error {
 	own := c.ownReport()
-	c.promised = 0
+	c.promised, c.outdone = 0, max(0, c.outdone-1)
 	c.older.endRound()
 	return c.ahead.extend(c.ctx, c.config.Log, func(position uint64, k kind, body []byte) {
 		switch k {
 		case kindSaved:
 			if other, ok := parseMessage[saved](body); ok && other.Position != holdBack.Position {
-				c.promised, c.chosen = max(c.promised, other.Position), c.chosen || c.heardVouches.hear(position, other) == own.Name
+				c.promised = max(c.promised, other.Position)
+				c.chosen = c.chosen || c.heardVouches.hear(position, other) == own.Name && c.outdone == 0
 				c.noteSaved(other)
 				if other.Part != nil {
 					c.hearPart(other.Part)
@@ -460,8 +463,8 @@ func (c *crossing[R]) listen() error {
 			}
 		case kindStuck, kindReport: // A report comes from beyond the gap.
 			other, ok := parseMessage[stuck](body)
-			if ok && k == kindStuck && other.Name == own.Name && other.Position > own.Position {
-				c.quiet = 0 // Two replicas have this name. A vouch for it is for the one that is further on.
+			if ok && other.Name == own.Name && other.Incarnation != own.Incarnation && other.Position > own.Position {
+				c.chosen, c.outdone = false, recoveryRounds
 			}
 			if !ok || other.Name == own.Name {
 				return

@@ -356,7 +356,7 @@ func TestAReplicaGivesUpNothingThatAnotherOfItsNameHolds(t *testing.T) {
 	db.startLater("twin", holder)
 	db.awaitWaiting("twin")
 	db.startLater("twin", &disk{tally: new(tally)})
-	db.awaitWaiting("twin")
+	db.awaitTwins()
 	other := db.startLater("other", &disk{tally: new(tally)})
 	// It is given the lost commands, comes to the gap again, and waits like the others.
 	db.await("a snapshot holds them", func() bool {

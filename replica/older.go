@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 
@@ -19,8 +18,14 @@ import (
 // Older names the running replicas that may obey a [Skip] without a [Question]. It hears them as [Running] does.
 func Older(ctx context.Context, log *client.Log) ([]string, error) {
 	reports, err := callCheck(ctx, log)
-	maps.DeleteFunc(reports, func(_ string, w word) bool { return w.AsksFirst })
-	return slices.Sorted(maps.Keys(reports)), err
+	var names []string
+	for _, r := range reports {
+		if !r.AsksFirst {
+			names = append(names, r.Name)
+		}
+	}
+	slices.Sort(names)
+	return names, err
 }
 
 // holdBack is that promise.

@@ -17,8 +17,10 @@ import (
 func Running(ctx context.Context, log *client.Log) (map[string]uint64, error) {
 	reports, err := callCheck(ctx, log)
 	versions := map[string]uint64{}
-	for name, r := range reports {
-		versions[name] = r.Commands
+	for _, r := range reports {
+		if other, twin := versions[r.Name]; !twin || r.Commands < other {
+			versions[r.Name] = r.Commands
+		}
 	}
 	return versions, err
 }
@@ -40,12 +42,12 @@ type Member struct {
 	Asks bool `json:"asks"`
 }
 
-// Survey describes the replicas that [Running] hears, the furthest first.
+// Survey describes the replicas that [Running] hears, the furthest first. Two that share a name are both listed.
 func Survey(ctx context.Context, log *client.Log) ([]Member, error) {
 	words, err := callCheck(ctx, log)
 	var members []Member
-	for name, w := range words {
-		members = append(members, Member{name, w.Position, w.Outvoted, w.kind == kindStuck, w.Waits, w.Elsewhere, w.kind == kindSaved})
+	for _, w := range words {
+		members = append(members, Member{w.Name, w.Position, w.Outvoted, w.kind == kindStuck, w.Waits, w.Elsewhere, w.kind == kindSaved})
 	}
 	slices.SortFunc(members, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(b.Position, a.Position), cmp.Compare(a.Name, b.Name))
@@ -59,8 +61,16 @@ type word struct {
 	kind kind
 }
 
+// A speaker is one run of a replica. By mistake two may have one name.
+type speaker struct {
+	name        string
+	incarnation uint64
+}
+
+func (r report) speaker() speaker { return speaker{r.Name, r.Incarnation} }
+
 // callCheck returns the last word of each replica that [Running] hears.
-func callCheck(ctx context.Context, log *client.Log) (map[string]word, error) {
+func callCheck(ctx context.Context, log *client.Log) (map[speaker]word, error) {
 	bounds, err := log.Bounds(ctx)
 	if err != nil {
 		return nil, err
@@ -75,18 +85,18 @@ func callCheck(ctx context.Context, log *client.Log) (map[string]word, error) {
 	if err != nil {
 		return nil, err
 	}
-	reports, s := map[string]word{}, lookahead{next: position}
+	reports, s := map[speaker]word{}, lookahead{next: position}
 	hear := func(_ uint64, k kind, body []byte) {
 		switch k {
 		case kindReport, kindStuck:
 			if other, ok := parseMessage[stuck](body); ok {
 				// A replica beyond a gap says that it can be chosen only in its answers to those at the gap.
-				other.Waits = other.Waits || other.Since == 0 && k == kindReport && reports[other.Name].kind == kindReport && reports[other.Name].Waits
-				reports[other.Name] = word{other, k}
+				other.Waits = other.Waits || other.Since == 0 && k == kindReport && reports[other.speaker()].kind == kindReport && reports[other.speaker()].Waits
+				reports[other.speaker()] = word{other, k}
 			}
 		case kindSaved:
 			if other, _ := parseMessage[saved](body); other.Question != nil {
-				reports[other.Question.Asker.Name] = word{stuck{report: other.Question.Asker}, k}
+				reports[other.Question.Asker.speaker()] = word{stuck{report: other.Question.Asker}, k}
 			}
 		}
 	}

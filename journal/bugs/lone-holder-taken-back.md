@@ -29,6 +29,8 @@ Found in a review, a loss. **Fixed.**
   Only a replica for which the operator has run `db vouch` appends a correction. The operator has just accepted the loss, and so is present.
   The replicas still pass on and save what they hold by themselves, and need no vouch if a snapshot reaches beyond the gap, since nothing is then given up.
   `db status` lists them, and names the command. The enrolments, the lists of names, the replicas' cursors and the memory of peers are deleted: 0.2.1 has them.
+- **Attack.** A model testing that fix gave two replicas one name. `db status` listed only whichever spoke last, so it could advise a vouch that gave up what the other held.
+  And one at the gap took a vouch that was meant for its namesake beyond the gap, unless that began its snapshot first. Now both are listed, and a replica ignores a vouch while it hears a further one of its name. See `replica/twins_test.go`.
 - **Rejected.** Having every replica set a cursor leaves the restore from a backup. Letting a `SingleReplica` decide leaves its unmounted store, and commands from `Submit` that it never applied.
 - **Upgrades.** A replica of 0.2.1 still has its timer. A newer one that it hears names a replica that never comes, which makes it wait for a vouch too.
   What 0.2.1 left in stores and cursors is ignored. It is not deleted, since replicas of 0.2.1 may still rely on it.
