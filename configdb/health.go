@@ -1,6 +1,7 @@
 package configdb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -44,6 +45,8 @@ const writeTimeout = 7 * time.Second
 // clients that have nowhere else to go from reconnecting in a tight loop.
 type contact struct {
 	inTouch bool
+	// superseded is set if the log answers, but the database may be going on in another.
+	superseded error
 	// Context ends with the period.
 	context.Context
 	end context.CancelFunc
@@ -51,7 +54,7 @@ type contact struct {
 
 func newContact(inTouch bool) *contact {
 	ctx, end := context.WithCancel(context.Background())
-	return &contact{inTouch, ctx, end}
+	return &contact{inTouch: inTouch, Context: ctx, end: end}
 }
 
 // probe counts a replica that is behind as in touch for as long as it makes progress:
@@ -61,13 +64,28 @@ func (db *DB) probe(ctx context.Context) {
 		attempt, cancel := context.WithTimeout(ctx, db.config.LogTimeout)
 		defer cancel()
 		before := db.Status().Position
-		_ = db.replica.Sync(attempt) // Any other failure than a timeout shows in the replica's trust.
-		inTouch := attempt.Err() == nil || db.Status().Position > before
+		superseded := supersededBy(db.replica.Sync(attempt)) // Any other failure than a timeout shows in the replica's trust.
+		inTouch := superseded == nil && (attempt.Err() == nil || db.Status().Position > before)
 		if old := db.contact.Load(); ctx.Err() == nil && !(inTouch && old.inTouch) {
-			db.contact.Store(newContact(inTouch))
+			next := newContact(inTouch)
+			next.superseded = superseded
+			db.contact.Store(next)
 			old.end()
 		}
+		if superseded != nil { // The period lasts as long as after a timeout.
+			<-attempt.Done()
+		}
 	})
+}
+
+// supersededBy returns the reason, if a tail check has shown that the database's writes may be going to another log.
+func supersededBy(err error) error {
+	for _, reason := range []error{replica.ErrLogStopped, replica.ErrStandby} {
+		if errors.Is(err, reason) {
+			return reason
+		}
+	}
+	return nil
 }
 
 // requireLeader fails a call that was made WithRequireLeader while the replica is cut off.
@@ -140,8 +158,9 @@ func (db *DB) unhealthy() (reason string) {
 		return "the log has lost entries, and the replica waits for 'switchyard db vouch'"
 	case uncertainty != nil:
 		return replica.ErrRecovering.Error()
-	case !db.contact.Load().inTouch:
-		return status.Convert(errCutOff).Message()
+	}
+	if contact := db.contact.Load(); !contact.inTouch {
+		return status.Convert(cmp.Or(contact.superseded, errCutOff)).Message()
 	}
 	return ""
 }

@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"strings"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -14,7 +14,8 @@ import (
 // A copy of a log lacks whatever its source took later, and its positions mean other entries there.
 // A replica that served a copy as if it were the source would give stale reads, and hand out
 // numbers again. So no replica serves a standby, and one serves any other copy only with proof that
-// the operator has forked the database in that very log.
+// the operator has forked the database in that very log. Likewise a source lacks whatever its promoted
+// standby takes, so no replica serves a log that is stopped.
 //
 // The proof is a cursor, since cursors outlive trims and no copy takes them along. Its name has the
 // position of the promotion, and it is so far ahead that it holds no trim back.
@@ -23,6 +24,8 @@ import (
 var (
 	// ErrStandby means that the log is a copy which has not been promoted, and so may be behind its source.
 	ErrStandby = errors.New("a database cannot run on a standby")
+	// ErrLogStopped means that the log has been stopped, as a promotion does to a source. The database may have gone on in a copy.
+	ErrLogStopped = errors.New("the database's log is stopped, and may have been succeeded by a copy")
 	// ErrUnforked means that the log is a copy of another, and that the database has not been forked in it. See [Fork].
 	ErrUnforked = errors.New("the database has not been forked")
 )
@@ -37,7 +40,7 @@ type ForkKeeper interface {
 // Clients may have seen later states of the source. So if the machine gives out numbers, such as
 // revisions, first [Submit] a command that moves them on. If the log is trimmed, first call [Inherit].
 //
-// Fork appends nothing. It may be repeated, and replicas may be running.
+// Fork takes the admin grant, and appends nothing. It may be repeated, and replicas may be running.
 func Fork(ctx context.Context, log *client.Log) error {
 	bounds, err := log.Bounds(ctx)
 	if err != nil {
@@ -45,12 +48,7 @@ func Fork(ctx context.Context, log *client.Log) error {
 	} else if err := checkPromoted(log, bounds); err != nil {
 		return err
 	}
-	log, cursor := log.Only(bounds.LogId), forkCursor(*bounds.Copy.PromotedAt)
-	err = log.SetCursor(ctx, cursor, math.MaxInt64)
-	if principal, ok := api.CursorPrincipal(err); ok {
-		err = log.SetCursor(ctx, principal+"."+cursor, math.MaxInt64)
-	}
-	return err
+	return log.Only(bounds.LogId).SetCursor(ctx, forkCursor(*bounds.Copy.PromotedAt), math.MaxInt64)
 }
 
 func forkCursor(promotedAt uint64) string { return fmt.Sprintf("forked-at-%d", promotedAt) }
@@ -72,9 +70,18 @@ func refuseStandby(log *client.Log, bounds *api.TailResponse) error {
 		client.ErrForbidden, ErrStandby, log.Name(), bounds.Copy.Source.GetLog(), bounds.Copy.Source.GetClusterId())
 }
 
+// refuseStopped comes with every tail check that a read relies on. A standby is promoted only after its source has
+// been stopped, so a check that finds no stop comes before every write there.
+func refuseStopped(log *client.Log, bounds *api.TailResponse) error {
+	if bounds.Fence != api.StopFence {
+		return nil
+	}
+	return fmt.Errorf("%w: if a standby of %q has been promoted, use the replicas there; otherwise run 'switchyard log reset-fence %[2]s'", ErrLogStopped, log.Name())
+}
+
 // admitCopy refuses what it can before the replica has touched the log, the store or the machine.
 func admitCopy(ctx context.Context, machine any, log *client.Log, bounds *api.TailResponse) error {
-	if err := refuseStandby(log, bounds); err != nil || bounds.Copy == nil {
+	if err := cmp.Or(refuseStandby(log, bounds), refuseStopped(log, bounds)); err != nil || bounds.Copy == nil {
 		return err
 	}
 	if _, keeps := machine.(ForkKeeper); keeps {
@@ -83,14 +90,10 @@ func admitCopy(ctx context.Context, machine any, log *client.Log, bounds *api.Ta
 		}
 		return nil
 	}
-	cursors, err := log.Cursors(ctx, "")
-	if err != nil {
+	proof := forkCursor(*bounds.Copy.PromotedAt)
+	cursors, err := log.Cursors(ctx, proof)
+	if _, forked := cursors[proof]; err != nil || forked {
 		return err
-	}
-	for name := range cursors {
-		if strings.HasSuffix("."+name, "."+forkCursor(*bounds.Copy.PromotedAt)) {
-			return nil
-		}
 	}
 	return unforked(log, bounds, " --custom")
 }

@@ -43,7 +43,8 @@ func (r *Replica[R]) ReadStale(read func()) error {
 // Calls that wait together share one tail check.
 //
 // Reports go through the log like commands. So once the report that outvotes this
-// replica has landed, no Sync that begins afterwards succeeds.
+// replica has landed, no Sync that begins afterwards succeeds. While the log
+// is stopped, Sync fails with [ErrLogStopped].
 func (r *Replica[R]) Sync(ctx context.Context) error {
 	if err := r.reachTail(ctx); err != nil {
 		return err
@@ -57,6 +58,8 @@ func (r *Replica[R]) reachTail(ctx context.Context) error {
 	}
 	bounds, err := r.bounds(ctx)
 	if err != nil {
+		return err
+	} else if err := refuseStopped(r.config.Log, bounds); err != nil {
 		return err
 	}
 	return r.await(ctx, bounds.Tail)

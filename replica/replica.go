@@ -170,7 +170,8 @@ type Replica[R any] struct {
 
 // Start brings machine up to the log's tail, and then keeps it there. Unless it is
 // [Durable], the machine must be in its initial state. The context bounds only the
-// catching up. On a copy of a log it may fail with [ErrStandby] or [ErrUnforked].
+// catching up. On a copy of a log it may fail with [ErrStandby] or [ErrUnforked],
+// and on the source of one with [ErrLogStopped].
 //
 // Start succeeds even if the other replicas contradict this one, since more
 // replicas may yet come and side with it. See [Replica.Trust].

@@ -185,6 +185,11 @@ impl Replica {
     async fn catch_up(&mut self) -> Result<()> {
         let bounds = self.bounds().await?;
         self.require_fork(&bounds).await?;
+        ensure!(
+            bounds.fence != u64::MAX,
+            "the log is stopped, and a copy may have succeeded it: \
+             start the replica on that, or run 'switchyard log reset-fence'"
+        );
         let tail = bounds.tail;
         // A restore gives the cluster a new ID, and may have taken entries back. The reader would hear of that too late.
         if bounds.cluster_id != self.identity.cluster_id {

@@ -144,4 +144,5 @@ fn a_copy_is_served_only_once_it_is_promoted_and_forked() {
     cluster.run(&["log", "copy", "standby", "second"]);
     refuses(&Process::start(&cluster, "second", "d"), &["SELECT * FROM t"], "enter .fork");
     refuses(&live, &[".fork"], "not a copy");
+    refuses(&live, &["SELECT * FROM t", ".snapshot"], "the log is stopped");
 }
