@@ -113,7 +113,7 @@ func (x extremist) value(f protoreflect.FieldDescriptor, empty protoreflect.Valu
 		return protoreflect.ValueOfBool(x.IntN(2) == 0)
 	case protoreflect.EnumKind:
 		return protoreflect.ValueOfEnum(protoreflect.EnumNumber(number))
-	case protoreflect.Uint64Kind:
+	case protoreflect.Uint64Kind, protoreflect.Fixed64Kind:
 		return protoreflect.ValueOfUint64(number)
 	case protoreflect.Int64Kind:
 		return protoreflect.ValueOfInt64(int64(number))

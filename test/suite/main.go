@@ -98,7 +98,7 @@ func run(ctx context.Context, names []string) error {
 
 	report := newReport(os.Stdout, jobs)
 	fmt.Printf("Running %d jobs on %d cores, %d MB of memory and %d MB of disk. Their output goes to %s.\n", len(jobs), *cores, *megabytes, *disk, r.logs)
-	schedule(ctx, jobs, budget{float64(*cores), *megabytes, *disk}, r.run, report.add)
+	schedule(ctx, jobs, budget{float64(*cores), *megabytes, *disk}, new(idleMeter).cores, r.run, report.add)
 	if *measure {
 		if err := writeCosts(costsFile, known, costs); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 )
 
 // A budget is what the running jobs may take together.
@@ -78,18 +79,34 @@ func (free *claim) subtract(c claim) {
 	}
 }
 
+// The idle cores are counted at each idleEvery. A job that is younger than warmUp may not show there yet.
+const (
+	idleEvery = 500 * time.Millisecond
+	warmUp    = 2 * time.Second
+)
+
 // schedule runs jobs until all have ended or ctx has. Each job must come after those that it needs.
 // It calls ended with each result, one at a time.
-func schedule(ctx context.Context, jobs []*job, b budget, run func(context.Context, *job) result, ended func(*job)) {
+//
+// The table of costs can be wrong, and other programs may share the machine. So a job also waits
+// until idle says that its cores are really there, unless the jobs hold under a third of the budget.
+func schedule(ctx context.Context, jobs []*job, b budget, idle func() float64, run func(context.Context, *job) result, ended func(*job)) {
 	type end struct {
 		job    *job
 		result result
 	}
-	waiting, running, ends := longestFirst(jobs), map[*job]claim{}, make(chan end)
+	type start struct {
+		claim claim
+		at    time.Time
+	}
+	waiting, running, ends := longestFirst(jobs), map[*job]start{}, make(chan end)
+	idleCores, ticks := idle(), time.Tick(idleEvery)
 	for {
-		free := b.whole()
-		for _, c := range running {
-			free.subtract(c)
+		free, unused := b.whole(), idleCores-b.cores/20
+		for _, s := range running {
+			if free.subtract(s.claim); time.Since(s.at) < warmUp {
+				unused -= s.claim[busyCores]
+			}
 		}
 		waiting = slices.DeleteFunc(waiting, func(j *job) bool {
 			if slices.ContainsFunc(j.needs, func(need *job) bool { return need.result == nil }) {
@@ -101,21 +118,29 @@ func schedule(ctx context.Context, jobs []*job, b budget, run func(context.Conte
 				return true
 			}
 			c := claimOf(j, b.whole())
+			if held := b.cores - free[busyCores]; held >= b.cores/3 && c[busyCores] > unused {
+				free[busyCores] = 0
+			}
 			if ctx.Err() != nil || !free.take(c) {
 				return false
 			}
-			running[j] = c
+			unused -= c[busyCores]
+			running[j] = start{c, time.Now()}
 			go func() { ends <- end{j, run(ctx, j)} }()
 			return true
 		})
 		if len(running) == 0 {
 			return
 		}
-		e := <-ends
-		delete(running, e.job)
-		if ctx.Err() == nil {
-			e.job.result = &e.result
-			ended(e.job)
+		select {
+		case <-ticks:
+			idleCores = idle()
+		case e := <-ends:
+			delete(running, e.job)
+			if ctx.Err() == nil {
+				e.job.result = &e.result
+				ended(e.job)
+			}
 		}
 	}
 }
