@@ -17,6 +17,13 @@ var simulated = []string{"test/sim", "internal/control/repair", "internal/cluste
 // floods are the files of test/e2e whose greedy clients run under the race detector.
 var floods = []string{"flood_test.go", "greed_test.go"}
 
+// underLoad are the other tests that fault a loaded cluster, and bound how long it takes to serve again.
+var underLoad = []string{
+	"internal/harness/verify TestAClusterKeepsItsPromisesThroughFaults",
+	"internal/harness/verify TestAGreedyNeighbourStopsNobody",
+	"replica TestChaos",
+}
+
 // essential tests are in the light tier whatever they cost: a swap, a failover, and fixed seeds.
 var essential = []string{
 	"test/e2e TestEveryAppendLandsOnceThroughSwapsAndTheLossOfTheSequencer",
@@ -113,8 +120,10 @@ func (p *planner) addModule(module string, tools bool) error {
 
 func isFlood(t goTest) bool { return t.dir == "test/e2e" && slices.Contains(floods, t.file) }
 
-// isBounded recognizes a test of test/e2e that counts on having the machine, by its lack of t.Parallel.
-func isBounded(t goTest) bool { return isFlood(t) || t.dir == "test/e2e" && !t.parallel }
+// isBounded includes each test of test/e2e that does not call t.Parallel, for 'go test' runs it by itself.
+func isBounded(t goTest) bool {
+	return isFlood(t) || t.dir == "test/e2e" && !t.parallel || slices.Contains(underLoad, t.dir+" "+t.name)
+}
 
 // mayBeLight leaves out what a small machine could fail, and the modules with more to download.
 func mayBeLight(t goTest) bool {
