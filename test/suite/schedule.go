@@ -89,7 +89,7 @@ const (
 // It calls ended with each result, one at a time.
 //
 // The table of costs can be wrong, and other programs may share the machine. So a job also waits
-// until idle says that its cores are really there, unless the jobs hold under a third of the budget.
+// until idle says that its cores are really there, unless the jobs hold under half of the budget.
 func schedule(ctx context.Context, jobs []*job, b budget, idle func() float64, run func(context.Context, *job) result, ended func(*job)) {
 	type end struct {
 		job    *job
@@ -118,7 +118,7 @@ func schedule(ctx context.Context, jobs []*job, b budget, idle func() float64, r
 				return true
 			}
 			c := claimOf(j, b.whole())
-			if held := b.cores - free[busyCores]; held >= b.cores/3 && c[busyCores] > unused {
+			if held := b.cores - free[busyCores]; held >= b.cores/2 && c[busyCores] > unused {
 				free[busyCores] = 0
 			}
 			if ctx.Err() != nil || !free.take(c) {

@@ -101,7 +101,7 @@ func TestFewerJobsStartOnAMachineWithNoIdleCore(t *testing.T) {
 		return most
 	}
 	require.Equal(t, 12, most(plenty))
-	require.Equal(t, 4, most(0))
+	require.Equal(t, 6, most(0))
 }
 
 func TestATestWhoseBuildFailedCountsAsFailed(t *testing.T) {
