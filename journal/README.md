@@ -57,6 +57,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | The append path | |
 |---|---|
 | [One loop](one-loop.md) | A node's logic runs on one loop, so that the simulator drives the code that ships |
+| [The fourth copy](fourth-copy.md) | A rule that would wait for one fsync and be nearly as safe as the witnesses. It is modelled, and not built |
 | [The commit rule](commit-rule.md) | A batch that all replicas have needs no witnesses, so an append can wait for one fsync. That is not the default |
 | [Late replicas and light clusters](degraded.md) | A follower that limps is replaced within a second, and bystanders send fewer heartbeats |
 | [The data path](data-path.md) | Where an append's time goes |
