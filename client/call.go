@@ -61,6 +61,7 @@ func changeAfter[T any](ctx context.Context, c *Client, answered *conn, send cal
 	value, err := retryCall(ctx, c, func(ctx context.Context, to *conn, retry retrier) (none T, _ error) {
 		// A frozen node would act on the request whenever it woke, so look first. One that says that it is
 		// cut off gets the request only once all have been tried: the call may be the one that mends the cluster.
+		lastResort := false
 		if to != answered {
 			serving, err := watched(ctx, to, silence, probe)
 			if err != nil {
@@ -68,11 +69,12 @@ func changeAfter[T any](ctx context.Context, c *Client, answered *conn, send cal
 			} else if !serving && retry.failures+retry.timeouts < len(c.nodes.all)-1 {
 				return none, errCutOff
 			}
+			lastResort = !serving
 		}
 		answered = nil
 		patience := stretch(stall, retry.timeouts)
 		if ctx.Value(lengthyKey{}) != nil {
-			return whileServing(ctx, to, patience, call)
+			return whileServing(ctx, to, patience, lastResort, call)
 		}
 		return watched(ctx, to, patience, call)
 	})
@@ -98,15 +100,16 @@ type lengthyKey struct{}
 // lengthy marks a change that takes as long as its segments are many, large or slow to reach. Every attempt begins anew, so none may be cut short.
 func lengthy(ctx context.Context) context.Context { return context.WithValue(ctx, lengthyKey{}, true) }
 
-// whileServing makes one attempt, which goes on for as long as the node says that it is serving.
-func whileServing[T any](ctx context.Context, to *conn, every time.Duration, call call[T]) (T, error) {
+// whileServing makes one attempt, which goes on for as long as the node says that it is serving. A node
+// that is the last resort need only answer, since none serves when half of them are gone.
+func whileServing[T any](ctx context.Context, to *conn, every time.Duration, lastResort bool, call call[T]) (T, error) {
 	var probing sync.WaitGroup
 	defer probing.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	probing.Go(func() {
 		for sleep(ctx, every) {
-			if serving, err := watched(ctx, to, silence, probe); !serving {
+			if serving, err := watched(ctx, to, silence, probe); err != nil || !serving && !lastResort {
 				cancel(cmp.Or[error](err, errStalled))
 			}
 		}

@@ -34,3 +34,16 @@ func TestALengthyChangeGoesOnWhileItsNodeServes(t *testing.T) {
 		})
 	}
 }
+
+// Every node takes itself to be cut off once half of them are gone, which is when a loss must be accepted.
+func TestALengthyChangeEndsThoughNoNodeServes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startInMemory(t, 2, 0)
+		for _, n := range f.nodes {
+			n.cutOff.Store(&api.Routing{})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), takingArchivesLasts+time.Minute)
+		defer cancel()
+		require.NoError(t, f.dial(t).TakeArchives(ctx, ""))
+	})
+}
