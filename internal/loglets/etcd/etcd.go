@@ -22,6 +22,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -34,7 +35,7 @@ const (
 	// timeout bounds one request with its retries. It outlasts an election.
 	timeout = 5 * time.Second
 	// minorityTimeout takes its place for a read while no majority answers. That waits for no election: a member
-	// has the batch or none has, and since nobody can say the latter, only the timeout ends a read beyond the tail.
+	// has the batch or none has. Only repair takes the remaining members' word for the latter, and so ends sooner.
 	minorityTimeout = 1500 * time.Millisecond
 	// allDownTimeout is for a read while no member's node is up. It allows for one that has returned just now.
 	allDownTimeout = 300 * time.Millisecond
@@ -114,6 +115,16 @@ func (k keys) id() []byte { return []byte(path.Base(string(k))) }
 
 func (k keys) batch(offset loglet.Offset) string { return fmt.Sprintf("%s%016x", k.batches(), offset) }
 
+// beforeHole returns those of a range's keys that follow one another from an offset. Only damage leaves a hole.
+func (k keys) beforeHole(found []*mvccpb.KeyValue, from loglet.Offset) []*mvccpb.KeyValue {
+	for n := len(found); n > 0; n-- {
+		if string(found[n-1].Key) == k.batch(from+loglet.Offset(n-1)) {
+			return found[:n]
+		}
+	}
+	return nil
+}
+
 func errGone(p loglet.Placement) error {
 	return fmt.Errorf("%w: etcd does not hold %016x, so it must have been deleted", loglet.ErrCorrupt, p.ID)
 }
@@ -168,11 +179,19 @@ func (l *Loglet) Read(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byt
 	} else if !majority {
 		page, limit = 1, minorityTimeout
 	}
+	readPage := func(end loglet.Offset) (*pb.RangeResponse, error) {
+		if !majority && r.Class == loglet.Repair {
+			return l.readRemains(t, p, r.From, end, limit)
+		}
+		return l.readBatches(t, p, r.From, end, len(batches) == 0 && majority && !forClient, limit)
+	}
 	for {
 		end := min(r.To, r.From+loglet.Offset(page))
-		found, err := l.readBatches(t, p, r.From, end, len(batches) == 0 && majority && !forClient, limit)
-		if err == nil && len(found.Kvs) == 0 {
-			err = errGone(p)
+		found, err := readPage(end)
+		if err == nil {
+			if found.Kvs = keysOf(p).beforeHole(found.Kvs, r.From); len(found.Kvs) == 0 {
+				err = errGone(p)
+			}
 		}
 		if err != nil && len(batches) > 0 {
 			return batches, nil // The range may go beyond the last batch, as it does when a lost segment is salvaged.

@@ -1,9 +1,14 @@
 package etcd
 
 import (
+	"context"
+	"errors"
 	"math"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -25,8 +30,8 @@ func (l *Loglet) Committed(t *loop.Task, p loglet.Placement) (loglet.Offset, err
 	}
 	var last int64
 	for at := extent.Commit; ; at++ {
-		found, err := l.readBatches(t, p, at, at+1, false, aheadTimeout)
-		if err != nil || len(found.Kvs) == 0 {
+		found, err := l.readRemains(t, p, at, at+1, aheadTimeout)
+		if err != nil {
 			return extent.Commit, nil
 		}
 		if last != 0 && found.Kvs[0].CreateRevision > last {
@@ -37,7 +42,7 @@ func (l *Loglet) Committed(t *loop.Task, p loglet.Placement) (loglet.Offset, err
 }
 
 // Held serves [loglet.Held]. The keys are dense, so a batch that cannot be read is a hole only if
-// they count beyond it. They are counted meanwhile, since a read beyond the tail may take its timeout.
+// they count beyond it. They are counted meanwhile, since a read that no member answers takes its timeout.
 func (l *Loglet) Held(t *loop.Task, p loglet.Placement, at loglet.Offset) (held []loglet.Span, _ error) {
 	var count loglet.Offset
 	counting := loop.Spawn(t, func(t *loop.Task) (any, error) {
@@ -47,15 +52,34 @@ func (l *Loglet) Held(t *loop.Task, p loglet.Placement, at loglet.Offset) (held 
 	})
 	defer counting.Cancel()
 	for began := t.Now(); ; {
-		batches, err := l.Read(t, p, loglet.Range{From: at, To: math.MaxInt64, Limit: loglet.BulkRead})
+		batches, err := l.Read(t, p, loglet.Range{From: at, To: math.MaxInt64, Limit: loglet.BulkRead, Priority: loglet.Priority{Class: loglet.Repair}})
 		if err == nil {
 			held = append(held, loglet.Span{From: at, To: at + loglet.Offset(len(batches))})
 			at += loglet.Offset(len(batches))
 			continue
 		}
-		counting.DoneWithin(t, max(0, allDownTimeout-t.Since(began)))
+		if len(held) > 0 || errors.Is(err, errBeyondRemains) { // Some member answers, so the count will come.
+			_, _ = counting.Wait(t)
+		} else {
+			counting.DoneWithin(t, max(0, allDownTimeout-t.Since(began)))
+		}
 		if at++; at >= count {
 			return held, nil
 		}
 	}
+}
+
+var errBeyondRemains = errors.New("the etcd protocol has no majority, and none of its remaining members has that batch")
+
+// readRemains reads some batches while there is no majority. An accepted loss reads beyond the last
+// batch many times, so this fails as soon as every member that can be reached has said that it has none.
+func (l *Loglet) readRemains(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit time.Duration) (*pb.RangeResponse, error) {
+	k := keysOf(p)
+	found, err := persist(t, l, p, limit, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
+		return c.ReadRemains(ctx, []byte(k.batch(from)), []byte(k.batch(to)))
+	})
+	if err == nil && len(found.Kvs) == 0 {
+		err = errBeyondRemains
+	}
+	return found, err
 }

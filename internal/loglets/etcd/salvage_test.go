@@ -1,9 +1,11 @@
 package etcd_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
@@ -46,4 +48,35 @@ func TestTheLastMemberProvesAllButTheLastTransaction(t *testing.T) {
 	})
 	require.EqualValues(t, 19, commit)
 	require.Equal(t, []loglet.Span{{To: 20}}, held)
+}
+
+// The last member lacks batches 12 and 13 of twenty. The others are dead, and are asked too.
+func TestTheLastMemberShowsWhatLiesBehindAHoleAndWhereThatEnds(t *testing.T) {
+	t.Parallel()
+	cluster := etcdtest.Start(t, etcd.Data)
+	n := newNode(t, cluster.Endpoints())
+	p, a := n.open()
+	n.must(func(t *loop.Task) error { return appendAll(t, a, []byte("x"), 20) })
+	last, _ := etcdtest.Dial(t, cluster.Endpoints()[:1]).Client(1)
+	lose := func(offset int) *pb.RequestOp {
+		return etcd.Delete(fmt.Sprintf("/switchyard-loglet/%016x/data/batch/%016x", p.ID, offset))
+	}
+	_, err := last.Write(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{lose(12), lose(13)}})
+	require.NoError(t, err)
+	cluster.Members[1].Kill()
+	cluster.Members[2].Kill()
+
+	var (
+		remains = minority{etcdtest.Dial(t, cluster.Endpoints())}
+		held    []loglet.Span
+		beyond  error
+	)
+	n.must(func(t *loop.Task) (err error) {
+		l := etcdloglet.New(t.Loop, remains)
+		_, beyond = l.Read(t, p, loglet.Range{From: 20, To: 21, Limit: 1, Priority: loglet.Priority{Class: loglet.Repair}})
+		held, err = loglet.Held(t, l, p, 0)
+		return err
+	})
+	require.Equal(t, []loglet.Span{{To: 12}, {From: 14, To: 20}}, held)
+	require.ErrorContains(t, beyond, "none of its remaining members has that batch", "an answer ends the read, and no timeout")
 }

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -121,6 +122,46 @@ func (c *Client) ReadImmutable(ctx context.Context, from, to []byte, work time.D
 		return found, err
 	})
 	return o.answer, o.err
+}
+
+// ReadRemains is [Client.ReadImmutable] for a cluster that has lost its majority. It asks all members
+// at once, and takes the first answer that has any key. An empty answer says only that none of those
+// which can be reached has one. It fails if none answers, or if one that might have a key is silent.
+func (c *Client) ReadRemains(ctx context.Context, from, to []byte) (*pb.RangeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Slowdown.Allow(Silence))
+	defer cancel()
+	ask := request[*pb.RangeResponse](func(ctx context.Context, r *route) (*pb.RangeResponse, error) {
+		found, err := r.kv.Range(ctx, &pb.RangeRequest{Key: from, RangeEnd: to, Serializable: true})
+		if err == nil {
+			found.Kvs, err = c.intact(r, found.Header, found.Kvs)
+		}
+		return found, err
+	})
+	routes := c.routes()
+	outcomes := make(chan outcome[*pb.RangeResponse], len(routes))
+	for _, r := range routes {
+		go func() {
+			answer, err := ask.on(ctx, r)
+			outcomes <- outcome[*pb.RangeResponse]{answer, r, err}
+		}()
+	}
+	var empty *pb.RangeResponse
+	cause := errClosed
+	for range routes {
+		select {
+		case o := <-outcomes:
+			if o.err != nil {
+				cause = o.err
+			} else if empty = o.answer; len(o.answer.Kvs) > 0 {
+				return o.answer, nil
+			}
+		case <-ctx.Done():
+		}
+	}
+	if cause = cmp.Or(ctx.Err(), cause); empty == nil || ctx.Err() != nil {
+		return nil, fmt.Errorf("no member of etcd answers with those keys: %w", cause)
+	}
+	return empty, nil
 }
 
 func (c *Client) read(ctx context.Context, routes []*route, read *pb.RangeRequest, work time.Duration) outcome[*pb.RangeResponse] {
