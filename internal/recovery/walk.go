@@ -224,7 +224,7 @@ func (w *walk) makeHead(last *chain.Segment) {
 		h.InheritedFence = cmp.Or(h.InheritedFence, record.InheritedFence)
 	}
 	h.Restores = append(w.e.pastRestores(w.logEvidence), w.e.restore)
-	w.recallPast()
+	w.recallPast(last)
 	h.ID, h.TrimAsked, h.Overrule = w.id, w.heldTrim(), 0
 	h.TrimTarget = max(h.Trim, h.TrimAsked)
 	if w.known == nil || !w.known.Recovery.Inventoried {
@@ -235,17 +235,35 @@ func (w *walk) makeHead(last *chain.Segment) {
 }
 
 // recallPast gives the head what tells a reader of a fork when the chain no longer has the reader's segment.
-func (w *walk) recallPast() {
-	h := &w.head
+func (w *walk) recallPast(last *chain.Segment) {
+	// A branch begins with a new segment, and in a standby only after the promotion.
+	h, standby := &w.head, last.Source != nil && last.Source.Left == nil && !last.Unplaced()
+	best := chain.Branched(&chain.Head{}, h.Restores, false)
+	if w.known != nil {
+		best = chain.Branched(&w.known.Head, h.Restores, standby || w.known.Open().ID == last.ID)
+	}
 	for _, record := range w.records {
 		if d := record.Dropped; d != nil && (h.Dropped == nil || d.End.Position >= h.Dropped.End.Position) {
 			h.Dropped = d
 		}
-		if len(chain.Branched(record.Branches, h.Restores)) >= len(chain.Branched(h.Branches, h.Restores)) {
-			h.Branches = record.Branches
+		earlier := &chain.Head{Branches: record.Branches, Restores: record.Restores}
+		if branches := chain.Branched(earlier, h.Restores, standby || record.Open.ID == last.ID); certainty(branches) >= certainty(best) {
+			best = branches
 		}
 	}
-	h.Branches = chain.Branched(h.Branches, h.Restores)
+	h.Branches = best
+}
+
+// certainty ranks the accounts of a log's branches, first by how many have a position.
+func certainty(branches []chain.Branch) (n int) {
+	for _, b := range branches {
+		if b.From != nil {
+			n += 1 << 16
+		} else if !b.Late {
+			n++
+		}
+	}
+	return n
 }
 
 // walkBack adds the segments before those that the walk has, as far as the trim point.

@@ -229,3 +229,27 @@ func TestAReaderThatWentOnInTheSegmentOfAnUnmarkedForkIsToldOfIt(t *testing.T) {
 		require.Equal(t, api.Error_FORKED, api.AsError(r.resume(7, shared)).GetCode())
 	})
 }
+
+// The restores' IDs are random, so they say nothing of which came first.
+func TestLaterRestoresAddNoDoubtToAnUnmarkedFork(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.forkUnmarked()
+		wrote := map[batch.Position]uint64{}
+		restore := func() {
+			r.Sleep(15 * time.Second)
+			r.restore(metastore.NoBackup())
+			r.grow(2, 3)
+		}
+		for range 5 {
+			restore()
+			wrote[r.tail] = r.chain().Holding(r.tail - 1).ID
+		}
+		restore()
+		require.NoError(t, r.home().ConfirmLog(r.Task, theLog))
+		r.dropBefore(r.tail - 3)
+		for p, id := range wrote {
+			require.Equal(t, api.Error_TRIMMED, api.AsError(r.resume(p, id)).GetCode(), "at %d", p)
+			require.Equal(t, api.Error_FORKED, api.AsError(r.resume(p+1, id)).GetCode(), "at %d", p+1)
+		}
+	})
+}

@@ -21,18 +21,45 @@ type Branch struct {
 	Restore uint64 `json:"restore"`
 	// From is set once the log has gone on. Every entry from there on has a segment that is marked with this restore or a later one.
 	From *batch.Position `json:"from,omitempty"`
-	// Late is set if the marks began only some time after the fork. See unmarked.go.
+	// Late is set if the fork may lie before From, or anywhere before the next branch if there is no From. See unmarked.go.
 	Late bool `json:"late,omitempty"`
 }
 
 // promotion stands for the restore's ID in a copy's first branch, whose other side is the copy's source.
 const promotion = 0
 
-// Branched returns a log's branches, given its [Head.Restores] with a new one last.
-func Branched(earlier []Branch, restores []uint64) []Branch {
-	return append(slices.DeleteFunc(slices.Clone(earlier), func(b Branch) bool {
-		return b.Restore != promotion && (b.From == nil || !slices.Contains(restores, b.Restore))
-	}), Branch{Restore: restores[len(restores)-1]})
+// Branched returns a log's branches, given its [Head.Restores] with a new one last, and an earlier head of the log. Each
+// restore gets a branch, since nothing else keeps their order. With current, the log is known to have begun no branch since that head.
+func Branched(earlier *Head, restores []uint64, current bool) []Branch {
+	branches := earlier.Branches
+	if n := len(branches); n > 0 && earlier.isLatest(branches[n-1].Restore) {
+		branches = append(withLate(branches[:n-1], earlier.Restores[:len(earlier.Restores)-1]), branches[n-1])
+	}
+	past, latest := restores[:len(restores)-1], restores[len(restores)-1]
+	branches = slices.DeleteFunc(slices.Clone(branches), func(b Branch) bool { return b.Restore != promotion && !slices.Contains(past, b.Restore) })
+	for i := len(branches) - 1; !current && i >= 0 && branches[i].From == nil && branches[i].Restore != promotion; i-- {
+		branches[i].Late = true
+	}
+	return append(withLate(branches, past), Branch{Restore: latest})
+}
+
+// withLate adds a branch for each of some restores that has none.
+func withLate(branches []Branch, restores []uint64) []Branch {
+	branches = slices.Clone(branches)
+	for _, restore := range restores {
+		if !hasBranch(branches, restore) {
+			branches = append(branches, Branch{Restore: restore, Late: true})
+		}
+	}
+	return branches
+}
+
+func hasBranch(branches []Branch, restore uint64) bool {
+	return slices.ContainsFunc(branches, func(b Branch) bool { return b.Restore == restore })
+}
+
+func (h *Head) isLatest(restore uint64) bool {
+	return len(h.Restores) > 0 && h.Restores[len(h.Restores)-1] == restore
 }
 
 // Mark turns a random ID into one for the open segment's successor.
@@ -87,18 +114,24 @@ func (c *Chain) branchesPastGaps() []Branch {
 	return branches
 }
 
+// branchBefore returns the branch that is known to have written the entry before a position, or nil, and the restores that may have come after it.
+func (c *Chain) branchBefore(p batch.Position) (_ *Branch, later []uint64) {
+	for i, b := range slices.Backward(c.branchesPastGaps()) {
+		if b.From == nil || p <= *b.From {
+			continue
+		} else if c.isLatest(b.Restore) {
+			return &b, nil
+		}
+		return &b, slices.DeleteFunc(slices.Clone(c.Restores), func(restore uint64) bool { return hasBranch(c.Branches[:i+1], restore) })
+	}
+	return nil, c.Restores
+}
+
 // Disowns reports whether the marks show that no segment with some ID wrote the log's entry before a position.
 func (c *Chain) Disowns(id uint64, p batch.Position) bool {
-	for i, b := range slices.Backward(c.branchesPastGaps()) {
-		if b.From != nil && *b.From < p {
-			if b.Restore == promotion && (id == c.ID || c.marked(id, promotion)) { // The first segment has the log's ID.
-				return false
-			}
-			// A later restore may have no branch, if only a segment or an archive remembered it.
-			return !slices.ContainsFunc(c.Restores, func(restore uint64) bool {
-				return c.marked(id, restore) && !slices.ContainsFunc(c.Branches[:i], func(earlier Branch) bool { return earlier.Restore == restore })
-			})
-		}
+	b, later := c.branchBefore(p)
+	if b == nil || b.Restore == promotion && id == c.ID { // The first segment has the log's ID.
+		return false
 	}
-	return false
+	return !slices.ContainsFunc(append(later, b.Restore), func(restore uint64) bool { return c.marked(id, restore) })
 }

@@ -71,7 +71,7 @@ type Head struct {
 
 	// Rebuild is drawn anew whenever a rebuild replaces all the segments at once.
 	Rebuild uint64 `json:"rebuild,omitempty"`
-	// Restores are the IDs of the restores that the log has come through, with the latest last.
+	// Restores are the IDs of the restores that the log has come through, with the latest last and the others in no order.
 	Restores []uint64 `json:"restores,omitempty"`
 	// Branches say where it went on after its promotion and after each of those, with the latest last. See branch.go.
 	Branches []Branch `json:"branches,omitempty"`

@@ -15,21 +15,12 @@ import (
 // MayHideFork reports whether a segment that the chain does not have could be of another history,
 // although [Chain.Disowns] cannot show that. The segment is said to have written the entry before p.
 func (c *Chain) MayHideFork(id uint64, p batch.Position) bool {
-	doubted := c.Restores
-	promoted := c.Left() != nil && *c.Left() < p && c.unmarked(promotion)
-	for _, b := range c.branchesPastGaps() {
-		if b.From != nil && *b.From < p { // The marks answer for this branch's fork, and for all earlier ones.
-			doubted, promoted = c.Restores[slices.Index(c.Restores, b.Restore)+1:], false
-		}
+	if n := len(c.Restores); n > 0 && c.marked(id, c.Restores[n-1]) {
+		return false
 	}
-	for _, restore := range slices.Backward(doubted) {
-		if c.marked(id, restore) {
-			return false
-		} else if c.unmarked(restore) {
-			return true
-		}
-	}
-	return promoted
+	// A branch's marks answer for its own fork, and for all earlier ones.
+	b, later := c.branchBefore(p)
+	return slices.ContainsFunc(later, c.unmarked) || b == nil && c.Left() != nil && *c.Left() < p && c.unmarked(promotion)
 }
 
 // unmarked reports whether no branch of its own begins at a restore, or at the promotion.

@@ -25,16 +25,52 @@ func TestACopyWithoutMarksDoubtsOnlyWhatLiesBeyondItsPromotion(t *testing.T) {
 	}
 }
 
+func markedWith(t *testing.T, restore uint64) uint64 {
+	return trimmedChain(t, Head{Branches: []Branch{{Restore: restore}}}, nil).Mark(99)
+}
+
+func branchAt(restore uint64, p batch.Position) Branch { return Branch{Restore: restore, From: &p} }
+
+func refuses(c *Chain, id uint64, p batch.Position) bool {
+	return c.Disowns(id, p) || c.MayHideFork(id, p)
+}
+
+// Restore 12 may have come before restore 11 or after it, whichever of them the list has first.
 func TestARestoreWithoutMarksIsDoubtedUntilALaterBranchBegins(t *testing.T) {
-	first, last := Branch{Restore: 11, From: new(batch.Position(10))}, Branch{Restore: 13, From: new(batch.Position(40))}
-	markedWith := func(restore uint64) uint64 {
-		return trimmedChain(t, Head{Branches: []Branch{{Restore: restore}}}, nil).Mark(99)
+	branches := []Branch{branchAt(11, 10), branchAt(13, 40)}
+	allMarked := trimmedChain(t, Head{Restores: []uint64{11, 13}, Branches: branches}, nil)
+	for _, restores := range [][]uint64{{11, 12, 13}, {12, 11, 13}} {
+		c := trimmedChain(t, Head{Restores: restores, Branches: branches}, nil)
+		for p := range batch.Position(60) {
+			require.Equal(t, p <= 40, c.MayHideFork(markedWith(t, 11), p), "at %d", p)
+			require.True(t, refuses(c, markedWith(t, 12), p), "at %d", p)
+			require.False(t, refuses(c, markedWith(t, 13), p), "at %d", p)
+			require.False(t, allMarked.MayHideFork(99, p), "at %d", p)
+		}
 	}
-	c := trimmedChain(t, Head{Restores: []uint64{11, 12, 13}, Branches: []Branch{first, last}}, nil)
-	allMarked := trimmedChain(t, Head{Restores: []uint64{11, 13}, Branches: []Branch{first, last}}, nil)
+}
+
+// Restore 12 made no marks. Restore 11 came next, and went on at position 10.
+func TestARestoreKeepsTheOrderOfEarlierOnes(t *testing.T) {
+	restores := []uint64{11, 12, 13}
+	branches := Branched(&Head{Restores: []uint64{12, 11}, Branches: []Branch{branchAt(11, 10)}}, restores, true)
+	c := trimmedChain(t, Head{Restores: restores, Branches: branches}, nil)
 	for p := range batch.Position(60) {
-		require.Equal(t, p <= 40, c.MayHideFork(markedWith(11), p), "at %d", p)
-		require.False(t, c.MayHideFork(markedWith(12), p), "at %d", p)
-		require.False(t, allMarked.MayHideFork(99, p), "at %d", p)
+		require.Equal(t, p <= 10, refuses(c, markedWith(t, 11), p), "at %d", p)
+		require.True(t, refuses(c, markedWith(t, 12), p), "at %d", p)
+	}
+	require.Equal(t, branches, Branched(&c.Head, restores, true), "a later round of the same restore")
+}
+
+// The last that is known of restore 11 is that the log had not gone on yet. Restore 12 goes on at position 10.
+func TestARestoreThatIsRepeatedBeforeTheLogWentOnLeavesNoDoubt(t *testing.T) {
+	restores := []uint64{11, 12}
+	for _, current := range []bool{true, false} {
+		branches := Branched(&Head{Restores: restores[:1], Branches: []Branch{{Restore: 11}}}, restores, current)
+		branches[1] = branchAt(12, 10)
+		c := trimmedChain(t, Head{Restores: restores, Branches: branches}, nil)
+		require.Equal(t, !current, refuses(c, 99, 10))
+		require.True(t, refuses(c, markedWith(t, 11), 11), "it did go on, on disks that are lost")
+		require.False(t, refuses(c, markedWith(t, 12), 11))
 	}
 }
