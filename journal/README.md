@@ -231,6 +231,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The headline, many logs, copies and clients](runs/quiet-machine.md) | Every run of `eb374785` on a machine that ran nothing else |
 | [A second reading of the last changes before 0.2.0](runs/second-reading.md) | Omitted checkpoints, long drains, busy loops and copies of copies, under faults |
 | [What the witnessed rule costs](runs/cost-of-witnessed.md) | Every run of the new default beside 0.2.0, and the figures that 0.2.0 published |
+| [Switch-overs, and databases in copies and at gaps, attacked](runs/switch-overs-attacked.md) | Promotions under load and faults, replicas that are left behind, and two losses in a row |
 
 ## The bugs
 
