@@ -53,7 +53,7 @@ type planner struct {
 }
 
 // plan returns every job but the builds, which are reached through the jobs that need them. Without
-// tools it leaves out the jobs that need more than Go.
+// tools, no Go test needs a build that takes more than Go.
 func plan(work string, costs map[string]cost, cores int, tools bool) ([]*job, error) {
 	p := &planner{work: work, costs: costs, cores: cores, builds: map[string]*job{}}
 	for _, module := range modules {
@@ -61,10 +61,8 @@ func plan(work string, costs map[string]cost, cores int, tools bool) ([]*job, er
 			return nil, err
 		}
 	}
-	if tools {
-		if err := p.addOtherChecks(); err != nil {
-			return nil, err
-		}
+	if err := p.addOtherChecks(); err != nil {
+		return nil, err
 	}
 	return p.jobs, nil
 }
