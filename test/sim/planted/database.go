@@ -49,7 +49,7 @@ func init() {
 			{"replica/read.go", "	if err := r.Sync(ctx); err != nil {", "if err := r.Err(); err != nil {"},
 		}},
 		{"cut-off-database-keeps-its-leader", "", []edit{
-			{"configdb/health.go", "inTouch := attempt.Err() == nil ||", "inTouch := true ||"},
+			{"configdb/health.go", "(attempt.Err() == nil ||", "(true ||"},
 		}},
 		{"revisions-are-reused-after-a-loss", "", []edit{
 			{"configdb/machine.go", "if batch.Correction != 0 {", "if false {"},
