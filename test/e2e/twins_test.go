@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
@@ -125,10 +126,19 @@ func TestCopiesThatHaveRegisteredSealNothingWithoutAnOperator(t *testing.T) {
 			site = append(site, p)
 		}
 	}
-	c.createLog(t, "orders", on(site[2].Name, site[1].Name, site[0].Name), "first")
+	c.awaitAllHealthy(t)
+	layout := on(site[2].Name, site[1].Name, site[0].Name)
+	c.createLog(t, "orders", layout, "first")
 	c.awaitAllHealthy(t)
 	inside, outside := at(t, site[2]).Log("orders"), at(t, c.Node("n2")).Log("orders")
 	requireAppend(t, inside, "second", 1)
+	await(t, "no false failover has taken the log from the site", func() bool {
+		if open := openSegment(t, inside); open.Sequencer == site[2].Name && !slices.ContainsFunc(open.Nodes, func(name string) bool { return !slices.Contains(layout.Nodes, name) }) {
+			return true
+		}
+		must(inside.Swap(bounded(t), layout, client.Confirmed))(t)
+		return false
+	})
 
 	c.cutOff(site...)
 	var twins []*localcluster.Process
