@@ -14,5 +14,7 @@ Found by two models testing the clients, a loss and a wrong answer. **Fixed.**
 - **Rejected for that.** To ask the sequencer before the seal misses a fence that is raised in between, and after the seal it may be dead. To start the new log at the old fence shuts out every plain append.
   To let "no fence" count as the lowest accepted one keeps a leader with exactly that fence from shutting plain appends out. To report fence 0 leaves the `Lead` of released clients refused for ever.
   To hand on the generation of a lost end would keep the next log's own lost end from raising it.
+- **Attack on that.** A model that tested it found two ways in. A log that was deleted before its first record handed on generation 0, since a first segment notes none, and so undid what it had inherited.
+  And after a lost end the next log began one generation on, which is where a leader is whose reset was lost with that end. It now skips as many generations as a promotion does.
 - **Tests.** `inherited_fence_test.go` in `test/e2e`, the conformance case `fence/term-of-deleted-log`, `TestTheLeaderOfADeletedLedgerLeavesTheNextAlone` and `a_handle_on_only_one_log_spares_the_next`.
 - **Cost.** A deletion reads one more batch, or more if the last ones were all refused. Deleting a log no longer cures a fence that was raised too far: `log reset-fence` does.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
 func (c *cluster) makeAgain(t *testing.T, name string) {
@@ -60,6 +61,7 @@ func TestTheNextLogOfANameShutsOutTheLeadersOfEveryGeneration(t *testing.T) {
 	require.NoError(t, c.appendFenced(t, "ledger", 1, 7))
 	swap(t, log, "quorum") // So the open segment has no record.
 	c.makeAgain(t, "ledger")
+	c.makeAgain(t, "ledger") // A log that had no record hands the generation on.
 
 	require.ErrorIs(t, c.appendFenced(t, "ledger", 0, 1000), client.ErrFenced)
 	require.ErrorIs(t, c.appendFenced(t, "ledger", 1, 7), client.ErrFenced)
@@ -85,4 +87,17 @@ func TestARestoreKeepsAnInheritedFence(t *testing.T) {
 
 	must(log.Append(bounded(t), []byte("plain")))(t)
 	require.ErrorIs(t, c.appendFenced(t, "ledger", 0, 7), client.ErrFenced)
+}
+
+func TestTheNextLogOfANameShutsOutALeaderWhoseResetWasLost(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 4})
+	require.NoError(t, c.client.CreateLog(bounded(t), "ledger", &api.Layout{Replicas: 1, Nodes: []string{"n4"}}, client.Confirmed))
+	must(c.client.Log("ledger").ResetFence(bounded(t), 0, 0))(t)
+	require.NoError(t, c.appendFenced(t, "ledger", 1, 7))
+	c.Node("n4").Kill()
+	c.awaitProblem(t, "accept-loss ledger")
+	command{t: t, endpoints: c.Endpoints()[:1]}.eventually("log", "accept-loss", "ledger", "--from", "0", "--yes")
+	c.makeAgain(t, "ledger")
+	require.ErrorIs(t, c.appendFenced(t, "ledger", 1, 7), client.ErrFenced)
 }

@@ -36,16 +36,21 @@ func (i Inherited) show(s *State, a Answer) Answer {
 // After returns what the next log of the name inherits from one that ended with a generation and a fence.
 func (i Inherited) After(generation, fence uint64) Inherited {
 	switch {
-	case WithoutResets(generation) != 0, fence == math.MaxUint64:
+	case generation < i.Generation: // The log had no record, and its first segment notes no generation.
+		return i
+	case WithoutResets(generation) != 0:
 		// The next log must not begin in the generation of a lost end, or its own would not raise that.
 		return i.AfterUnknown(generation)
+	case fence == math.MaxUint64: // No fence is higher.
+		return Inherited{Generation: generation + 1}
 	case generation == i.Generation:
 		return Inherited{generation, max(fence, i.Fence)}
 	}
 	return Inherited{generation, fence}
 }
 
-// AfterUnknown is [Inherited.After] for a log whose last fence is not known. The next log begins as after a reset.
+// AfterUnknown is [Inherited.After] for a log whose end is not known. The fence may have been reset
+// there, so the next log skips as many generations as a promotion does.
 func (i Inherited) AfterUnknown(generation uint64) Inherited {
-	return Inherited{Generation: max(i.Generation, generation%resetRange) + 1}
+	return Inherited{Generation: max(i.Generation, generation%resetRange) + promotionResets}
 }
