@@ -40,7 +40,7 @@ Of many logs it shows 30: those that have stopped, and then the busiest. With
 	}
 	flags := addClientFlags(cmd)
 	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy, and could lose any one machine")
-	all := cmd.Flags().Bool("all", false, "list every log, and the problems' consequences too")
+	all := cmd.Flags().Bool("all", false, "list every log, the problems' consequences, and all that a finding is about")
 	prefix := cmd.Flags().String("prefix", "", "list only the logs whose names start with this")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
@@ -124,6 +124,9 @@ func printFindings(w io.Writer, status *api.StatusResponse, all bool) {
 	if coded {
 		for i, f := range status.Findings {
 			lines[i] += " [" + f.Code + "]"
+			if all && len(f.Subjects) > 1 { // The line stands for a group, and names only a few.
+				lines[i] += "\n    All of them: " + strings.Join(f.Subjects, ", ")
+			}
 		}
 	}
 	problems, rest := lines[:len(status.Problems)], lines[len(status.Problems):]

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +48,19 @@ func TestAnUpgradeLeavesOnlyTheNamedLogsOnTheFastRule(t *testing.T) {
 	status := run.ok("status")
 	require.Contains(t, status, `log "hasty" has the fast commit rule`)
 	require.NotContains(t, status, `log "orders" has the fast commit rule`)
+}
+
+func TestStatusNamesEachOfManyLogsOnTheFastRule(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	names := strings.Split("abcdefghij", "")
+	for _, name := range names {
+		c.createLog(t, name, &api.Layout{Commit: api.CommitFast})
+	}
+	c.awaitAllHealthy(t)
+	status := c.command(t).ok("status", "--all")
+	for _, name := range names[:3] {
+		require.Contains(t, status, `log "`+name+`" has the fast commit rule`)
+	}
+	require.Contains(t, status, "[FAST_COMMIT]\n    All of them: "+strings.Join(names[3:], ", "))
 }
