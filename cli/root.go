@@ -97,6 +97,7 @@ func newRootCommand(version string, options ...Option) *cobra.Command {
 	passJSONFlag(root)
 	acceptDays(root)
 	takeDecimals(root)
+	takeWholePaths(root)
 	return root
 }
 

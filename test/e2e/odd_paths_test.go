@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
@@ -15,4 +17,17 @@ func TestAClusterRestartsInADirectoryWhoseNameLooksLikeAPattern(t *testing.T) {
 	c.Kill()
 	c.restart(t, c.Nodes()...)
 	c.requireAgreement(t, "orders", []string{"kept"})
+}
+
+func TestABackupGoesToTheDirectoryThatItsURLNamesOrNowhere(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	c.createLog(t, "orders", nil, "kept")
+	run, dir := c.command(t), t.TempDir()
+	for _, name := range []string{"disk#2", "disk?"} {
+		require.Contains(t, run.fails("log", "backup", "orders", "--to", "file://"+dir+"/"+name), "%23 and %3F")
+	}
+	require.NoDirExists(t, filepath.Join(dir, "disk"))
+	run.ok("log", "backup", "orders", "--to", "file://"+dir+"/disk%232")
+	require.DirExists(t, filepath.Join(dir, "disk#2"))
 }
