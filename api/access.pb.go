@@ -145,7 +145,12 @@ type CreateAccessTokenRequest struct {
 	Principal string   `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
 	Grants    []string `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Without it the token never expires.
-	Ttl           *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Ttl *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// With these two, all copies of the request make one token and get its text. Without them, each makes its own.
+	// The seed is at least 16 random bytes, and is as secret as the token. The revision is from GetRevision.
+	// After STALE, which has not_made, the request has left no token, and can be sent with a new revision.
+	Seed          []byte `protobuf:"bytes,20,opt,name=seed,proto3" json:"seed,omitempty"`
+	Revision      uint64 `protobuf:"varint,21,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +204,20 @@ func (x *CreateAccessTokenRequest) GetTtl() *durationpb.Duration {
 		return x.Ttl
 	}
 	return nil
+}
+
+func (x *CreateAccessTokenRequest) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *CreateAccessTokenRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type CreateAccessTokenResponse struct {
@@ -776,11 +795,13 @@ const file_switchyard_v1_access_proto_rawDesc = "" +
 	"\aexpires\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x12\x16\n" +
 	"\x06digest\x18\b \x01(\tR\x06digest\x12\x1a\n" +
-	"\bdisabled\x18\t \x01(\bR\bdisabled\"}\n" +
+	"\bdisabled\x18\t \x01(\bR\bdisabled\"\xad\x01\n" +
 	"\x18CreateAccessTokenRequest\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\tR\x06grants\x12+\n" +
-	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"n\n" +
+	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x12\n" +
+	"\x04seed\x18\x14 \x01(\fR\x04seed\x12\x1a\n" +
+	"\brevision\x18\x15 \x01(\x04R\brevision\"n\n" +
 	"\x19CreateAccessTokenResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12=\n" +
 	"\faccess_token\x18\x02 \x01(\v2\x1a.switchyard.v1.AccessTokenR\vaccessToken\"/\n" +

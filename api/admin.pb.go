@@ -1750,7 +1750,9 @@ type ConfirmUpgradeRequest struct {
 	// It gives the caller's word that no node will have to go back. See Error.UNCONFIRMED.
 	Confirmed bool `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// The logs that are to keep the fast commit rule. Before the version rises, all others are swapped to the default.
-	KeepFast      []string `protobuf:"bytes,2,rep,name=keep_fast,json=keepFast,proto3" json:"keep_fast,omitempty"`
+	KeepFast []string `protobuf:"bytes,2,rep,name=keep_fast,json=keepFast,proto3" json:"keep_fast,omitempty"`
+	// Without it, a copy of a request that was refused may be carried out once every node is ready.
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1795,6 +1797,13 @@ func (x *ConfirmUpgradeRequest) GetConfirmed() bool {
 func (x *ConfirmUpgradeRequest) GetKeepFast() []string {
 	if x != nil {
 		return x.KeepFast
+	}
+	return nil
+}
+
+func (x *ConfirmUpgradeRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
 	}
 	return nil
 }
@@ -4337,10 +4346,11 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\x12?\n" +
 	"\rdrained_until\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\fdrainedUntil\x12%\n" +
-	"\x0esequenced_logs\x18\x1e \x01(\x04R\rsequencedLogs\"R\n" +
+	"\x0esequenced_logs\x18\x1e \x01(\x04R\rsequencedLogs\"\x84\x01\n" +
 	"\x15ConfirmUpgradeRequest\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x12\x1b\n" +
-	"\tkeep_fast\x18\x02 \x03(\tR\bkeepFast\"A\n" +
+	"\tkeep_fast\x18\x02 \x03(\tR\bkeepFast\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"A\n" +
 	"\x16ConfirmUpgradeResponse\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"E\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
@@ -4644,82 +4654,83 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	17, // 21: switchyard.v1.StatusResponse.findings:type_name -> switchyard.v1.Finding
 	63, // 22: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
 	64, // 23: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
-	61, // 24: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	63, // 25: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
-	61, // 26: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 27: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
-	31, // 28: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
-	31, // 29: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	63, // 30: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	63, // 31: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	63, // 32: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	63, // 33: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	35, // 34: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	61, // 35: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 36: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 37: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 38: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	44, // 39: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
-	61, // 40: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 41: switchyard.v1.SetQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 42: switchyard.v1.SetQuotaResponse.quota:type_name -> switchyard.v1.Quota
-	61, // 43: switchyard.v1.DeleteQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 44: switchyard.v1.ListQuotasResponse.quotas:type_name -> switchyard.v1.Quota
-	1,  // 45: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 46: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 47: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 48: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 49: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	15, // 50: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	19, // 51: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
-	21, // 52: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	23, // 53: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	25, // 54: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	27, // 55: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
-	29, // 56: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	32, // 57: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	34, // 58: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	36, // 59: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	54, // 60: switchyard.v1.Admin.SetQuota:input_type -> switchyard.v1.SetQuotaRequest
-	56, // 61: switchyard.v1.Admin.DeleteQuota:input_type -> switchyard.v1.DeleteQuotaRequest
-	58, // 62: switchyard.v1.Admin.ListQuotas:input_type -> switchyard.v1.ListQuotasRequest
-	51, // 63: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	45, // 64: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
-	47, // 65: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
-	49, // 66: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
-	38, // 67: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	40, // 68: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	42, // 69: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
-	2,  // 70: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 71: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 72: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 73: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 74: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	16, // 75: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	20, // 76: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
-	22, // 77: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	24, // 78: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	26, // 79: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	28, // 80: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
-	30, // 81: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	33, // 82: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	33, // 83: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	37, // 84: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	55, // 85: switchyard.v1.Admin.SetQuota:output_type -> switchyard.v1.SetQuotaResponse
-	57, // 86: switchyard.v1.Admin.DeleteQuota:output_type -> switchyard.v1.DeleteQuotaResponse
-	59, // 87: switchyard.v1.Admin.ListQuotas:output_type -> switchyard.v1.ListQuotasResponse
-	52, // 88: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	46, // 89: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
-	48, // 90: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
-	50, // 91: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
-	39, // 92: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	41, // 93: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	43, // 94: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
-	70, // [70:95] is the sub-list for method output_type
-	45, // [45:70] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	61, // 24: switchyard.v1.ConfirmUpgradeRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 25: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	63, // 26: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
+	61, // 27: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 28: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	31, // 29: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
+	31, // 30: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
+	63, // 31: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	63, // 32: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	63, // 33: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	63, // 34: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	35, // 35: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	61, // 36: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 37: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 38: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 39: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	44, // 40: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
+	61, // 41: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 42: switchyard.v1.SetQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 43: switchyard.v1.SetQuotaResponse.quota:type_name -> switchyard.v1.Quota
+	61, // 44: switchyard.v1.DeleteQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 45: switchyard.v1.ListQuotasResponse.quotas:type_name -> switchyard.v1.Quota
+	1,  // 46: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 47: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 48: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 49: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 50: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	15, // 51: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	19, // 52: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
+	21, // 53: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	23, // 54: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	25, // 55: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	27, // 56: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
+	29, // 57: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	32, // 58: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	34, // 59: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	36, // 60: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	54, // 61: switchyard.v1.Admin.SetQuota:input_type -> switchyard.v1.SetQuotaRequest
+	56, // 62: switchyard.v1.Admin.DeleteQuota:input_type -> switchyard.v1.DeleteQuotaRequest
+	58, // 63: switchyard.v1.Admin.ListQuotas:input_type -> switchyard.v1.ListQuotasRequest
+	51, // 64: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	45, // 65: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
+	47, // 66: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
+	49, // 67: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
+	38, // 68: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	40, // 69: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	42, // 70: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 71: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 72: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 73: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 74: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 75: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	16, // 76: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	20, // 77: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
+	22, // 78: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	24, // 79: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	26, // 80: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	28, // 81: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
+	30, // 82: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	33, // 83: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	33, // 84: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	37, // 85: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	55, // 86: switchyard.v1.Admin.SetQuota:output_type -> switchyard.v1.SetQuotaResponse
+	57, // 87: switchyard.v1.Admin.DeleteQuota:output_type -> switchyard.v1.DeleteQuotaResponse
+	59, // 88: switchyard.v1.Admin.ListQuotas:output_type -> switchyard.v1.ListQuotasResponse
+	52, // 89: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	46, // 90: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
+	48, // 91: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
+	50, // 92: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
+	39, // 93: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	41, // 94: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	43, // 95: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	71, // [71:96] is the sub-list for method output_type
+	46, // [46:71] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }

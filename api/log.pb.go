@@ -2210,7 +2210,9 @@ type PromoteRequest struct {
 	ExpectTail *uint64 `protobuf:"varint,3,opt,name=expect_tail,json=expectTail,proto3,oneof" json:"expect_tail,omitempty"`
 	// The caller has stopped the source and waited for the rest of it, or takes it for lost. Without
 	// this, a standby that follows its source fails with UNCONFIRMED, from cluster version 4.
-	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// Without it, a copy of a request that got WRONG_TAIL may be carried out when the standby reaches expect_tail.
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2273,6 +2275,13 @@ func (x *PromoteRequest) GetConfirmed() bool {
 	return false
 }
 
+func (x *PromoteRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
 type PromoteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the log's first entry of its own.
@@ -2326,7 +2335,9 @@ type ResetFenceRequest struct {
 	// The fence with which the next generation starts. The highest, 2^64 - 1, stops the log: no append lands until another reset.
 	Fence uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// See Identify.
-	LogId         uint64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// Without it, a copy of a request that was refused for a future generation may be carried out when that begins.
+	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2387,6 +2398,13 @@ func (x *ResetFenceRequest) GetLogId() uint64 {
 		return x.LogId
 	}
 	return 0
+}
+
+func (x *ResetFenceRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
 }
 
 type ResetFenceResponse struct {
@@ -3451,24 +3469,26 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"<\n" +
 	"\x0eImportResponse\x12*\n" +
-	"\x05error\x18\x01 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8d\x01\n" +
+	"\x05error\x18\x01 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\xbf\x01\n" +
 	"\x0ePromoteRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12$\n" +
 	"\vexpect_tail\x18\x03 \x01(\x04H\x00R\n" +
 	"expectTail\x88\x01\x01\x12\x1c\n" +
-	"\tconfirmed\x18\x04 \x01(\bR\tconfirmedB\x0e\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattemptB\x0e\n" +
 	"\f_expect_tail\"2\n" +
 	"\x0fPromoteResponse\x12\x1f\n" +
 	"\vpromoted_at\x18\x01 \x01(\x04R\n" +
-	"promotedAt\"r\n" +
+	"promotedAt\"\xa4\x01\n" +
 	"\x11ResetFenceRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x15\n" +
-	"\x06log_id\x18\x04 \x01(\x04R\x05logId\"4\n" +
+	"\x06log_id\x18\x04 \x01(\x04R\x05logId\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"4\n" +
 	"\x12ResetFenceResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3659,42 +3679,44 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	23, // 18: switchyard.v1.ImportRequest.gap:type_name -> switchyard.v1.Gap
 	20, // 19: switchyard.v1.ImportRequest.report:type_name -> switchyard.v1.SourceReport
 	40, // 20: switchyard.v1.ImportResponse.error:type_name -> switchyard.v1.Error
-	33, // 21: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
-	33, // 22: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	33, // 23: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	0,  // 24: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	41, // 25: switchyard.v1.Error.forgotten:type_name -> switchyard.v1.Error.Forgotten
-	3,  // 26: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 27: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 28: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
-	11, // 29: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	16, // 30: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	29, // 31: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	31, // 32: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
-	27, // 33: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	34, // 34: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	36, // 35: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	38, // 36: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	21, // 37: switchyard.v1.Log.Import:input_type -> switchyard.v1.ImportRequest
-	25, // 38: switchyard.v1.Log.Promote:input_type -> switchyard.v1.PromoteRequest
-	4,  // 39: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 40: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 41: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
-	12, // 42: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	17, // 43: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	30, // 44: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	32, // 45: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
-	28, // 46: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	35, // 47: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	37, // 48: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	39, // 49: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	24, // 50: switchyard.v1.Log.Import:output_type -> switchyard.v1.ImportResponse
-	26, // 51: switchyard.v1.Log.Promote:output_type -> switchyard.v1.PromoteResponse
-	39, // [39:52] is the sub-list for method output_type
-	26, // [26:39] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	33, // 21: switchyard.v1.PromoteRequest.attempt:type_name -> switchyard.v1.Attempt
+	33, // 22: switchyard.v1.ResetFenceRequest.attempt:type_name -> switchyard.v1.Attempt
+	33, // 23: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
+	33, // 24: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	33, // 25: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	0,  // 26: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
+	41, // 27: switchyard.v1.Error.forgotten:type_name -> switchyard.v1.Error.Forgotten
+	3,  // 28: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 29: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	8,  // 30: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
+	11, // 31: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	16, // 32: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	29, // 33: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	31, // 34: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
+	27, // 35: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	34, // 36: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	36, // 37: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	38, // 38: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	21, // 39: switchyard.v1.Log.Import:input_type -> switchyard.v1.ImportRequest
+	25, // 40: switchyard.v1.Log.Promote:input_type -> switchyard.v1.PromoteRequest
+	4,  // 41: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 42: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 43: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
+	12, // 44: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	17, // 45: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	30, // 46: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	32, // 47: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
+	28, // 48: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	35, // 49: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	37, // 50: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	39, // 51: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	24, // 52: switchyard.v1.Log.Import:output_type -> switchyard.v1.ImportResponse
+	26, // 53: switchyard.v1.Log.Promote:output_type -> switchyard.v1.PromoteResponse
+	41, // [41:54] is the sub-list for method output_type
+	28, // [28:41] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }

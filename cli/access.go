@@ -62,7 +62,7 @@ where LOGS is a log's name, or a prefix and then *. Make the first token with
 			request.Ttl = durationpb.New(*ttl)
 		}
 		var response *api.CreateAccessTokenResponse
-		err := flags.callAccess(cmd, func(ctx context.Context, c api.AccessClient) (err error) {
+		err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
 			response, err = c.CreateAccessToken(ctx, request)
 			return err
 		})

@@ -62,11 +62,11 @@ func (l *Log) CancelTrim(ctx context.Context) (trimPoint uint64, err error) {
 // the generation that the log is in. The next one starts at the given fence, and shuts out
 // every batch of the earlier ones. It is the way back from a fence that was raised by mistake.
 func (l *Log) ResetFence(ctx context.Context, generation, fence uint64) (uint64, error) {
-	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, _ *api.Attempt) (*api.ResetFenceResponse, error) {
+	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.ResetFenceResponse, error) {
 		if err := l.requireVersionGuard(ctx, to, "reset a fence"); err != nil {
 			return nil, err
 		}
-		return api.NewLogClient(to).ResetFence(ctx, &api.ResetFenceRequest{Log: l.name, LogId: id, Generation: generation, Fence: fence})
+		return api.NewLogClient(to).ResetFence(ctx, &api.ResetFenceRequest{Log: l.name, LogId: id, Attempt: a, Generation: generation, Fence: fence})
 	})
 	return response.GetGeneration(), err
 }

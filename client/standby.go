@@ -36,8 +36,8 @@ func (c *Client) CreateStandby(ctx context.Context, name string, source *api.Sou
 // Promote does not reach the source, so a standby that follows one needs [Confirmed]. Unless the
 // source is lost, first call [Log.Stop] there, wait until the standby has that tail, and expect it.
 func (l *Log) Promote(ctx context.Context, expectTail *uint64, options ...ChangeOption) (uint64, error) {
-	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, _ *api.Attempt) (*api.PromoteResponse, error) {
-		return api.NewLogClient(to).Promote(ctx, &api.PromoteRequest{Log: l.name, LogId: id, ExpectTail: expectTail, Confirmed: confirmed(options)})
+	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.PromoteResponse, error) {
+		return api.NewLogClient(to).Promote(ctx, &api.PromoteRequest{Log: l.name, LogId: id, Attempt: a, ExpectTail: expectTail, Confirmed: confirmed(options)})
 	})
 	return response.GetPromotedAt(), err
 }

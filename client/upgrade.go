@@ -15,8 +15,8 @@ func (c *Client) ConfirmUpgrade(ctx context.Context, options ...ChangeOption) (u
 
 // ConfirmUpgradeKeepingFast is [Client.ConfirmUpgrade], but leaves some logs on their commit rule.
 func (c *Client) ConfirmUpgradeKeepingFast(ctx context.Context, logs []string, options ...ChangeOption) (uint32, error) {
-	response, err := change(ctx, c, func(ctx context.Context, to *conn) (*api.ConfirmUpgradeResponse, error) {
-		return api.NewAdminClient(to).ConfirmUpgrade(ctx, &api.ConfirmUpgradeRequest{Confirmed: confirmed(options), KeepFast: logs})
+	response, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.ConfirmUpgradeResponse, error) {
+		return api.NewAdminClient(to).ConfirmUpgrade(ctx, &api.ConfirmUpgradeRequest{Attempt: a, Confirmed: confirmed(options), KeepFast: logs})
 	})
 	return response.GetClusterVersion(), err
 }

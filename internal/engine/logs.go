@@ -133,6 +133,20 @@ func (e *Engine) RecordLatest(t *loop.Task, ref Ref) (batch.Position, error) {
 	return trim, e.Recorder.Record(t)
 }
 
+// CheckGenerationBegun refuses a reset of a generation of the fence that the log has yet to reach.
+func (l Log) CheckGenerationBegun(t *loop.Task, generation uint64) error {
+	tail, err := l.engine.Gateway.Tail(t, l.log)
+	if err != nil || generation <= tail.Generation {
+		return err
+	}
+	return FutureGeneration(tail.Generation, generation)
+}
+
+// FutureGeneration is that refusal.
+func FutureGeneration(present, named uint64) error {
+	return api.Errorf(api.Error_INVALID, "the fence is in generation %d, not %d", present, named)
+}
+
 // CheckPast is [gateway.Gateway.CheckPast] for a caller that needs only the verdict.
 func (e *Engine) CheckPast(t *loop.Task, ref Ref, p batch.Position, claimed uint64) error {
 	if claimed == 0 {

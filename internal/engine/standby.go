@@ -135,11 +135,27 @@ func (l Log) Promote(t *loop.Task, expectTail *batch.Position) (batch.Position, 
 		case err != nil:
 			return 0, err
 		case expectTail != nil && at != *expectTail:
-			return 0, api.Errorf(api.Error_WRONG_TAIL, "log %q has its source's entries up to position %d, not %d", l.Name(), at, *expectTail).With(answer.Value)
+			return 0, l.copiedElsewhere(at, *expectTail)
 		case answer.Code != api.Error_WRONG_TAIL: // Otherwise another gap has come in between.
 			return at, nil
 		}
 	}
+}
+
+// CheckCopiedTo refuses a promotion at a position that a standby has yet to reach.
+func (l Log) CheckCopiedTo(t *loop.Task, position batch.Position) error {
+	if err := l.RequireCopy(); err != nil {
+		return err
+	}
+	tail, err := l.engine.Gateway.Tail(t, l.log)
+	if err != nil || tail.Copy == nil || tail.Copy.Promoted || position <= max(tail.CommitPoint.Position, tail.Copy.GapTo) {
+		return err
+	}
+	return l.copiedElsewhere(max(tail.CommitPoint.Position, tail.Copy.GapTo), position)
+}
+
+func (l Log) copiedElsewhere(at, expected batch.Position) error {
+	return api.Errorf(api.Error_WRONG_TAIL, "log %q has its source's entries up to position %d, not %d", l.Name(), at, expected).With(uint64(at))
 }
 
 func (l Log) decide(t *loop.Task, record batch.Record) (dedup.Answer, error) {

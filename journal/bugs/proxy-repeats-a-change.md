@@ -17,6 +17,11 @@ Found by a model's review, a loss. **Fixed.**
   - *A request with no revision* is byte for byte a new one. So the changes that can destroy entries now need one.
   - *`UNAUTHENTICATED`* after the revision was read is always `UNKNOWN`, since a copy may have arrived before the token lapsed.
 - **Found on the way.** Two calls of `EditPolicy` that made the same edit at once both succeeded, and it was made once: 26 of 40 increments counted. The second is now `not_made`, and edits again.
-- **Tests.** `trim/repeated` in the conformance suite, for all three clients; `repeated_test.go` in `internal/serve/grpcapi`; `history_test.go` in `internal/meta/metastore`; `TestAChangeThatCanDestroyEntriesNeedsARevision` in `internal/serve/httpapi`.
+- **Left at first.** Four calls had no revision.
+  - A copy of a refused reset of the fence, promotion or confirmation of an upgrade was carried out once the refusal's cause had gone. They now carry a revision, and only a refusal leaves a mark.
+    To mark a success too, as other changes do, would have kept an operator from stopping or promoting a log while the store is full.
+  - Each copy of a request for an access token made another. The token is now derived from a random seed in the request, so all copies make the same one. That alone would let a late copy
+    bring back a token that had been revoked and deleted, so none is made if any token has been deleted since the request's revision.
+- **Tests.** `late_copies_test.go` in `test/e2e`; `trim/repeated` in the conformance suite, for all three clients; `repeated_test.go` in `internal/serve/grpcapi`; `history_test.go` in `internal/meta/metastore`; `TestAChangeThatCanDestroyEntriesNeedsARevision` in `internal/serve/httpapi`.
 - **Cost.** A refusal writes to the store, so it needs a store that takes writes. A mark grows to about 3 KB, and a mirror by 1 MB. A node of 0.2.1 keeps no history, so during an upgrade a change that meets another may be `UNKNOWN` where it took its turn.
   Trusting the count at such a node would have kept the bug there.

@@ -173,9 +173,9 @@ impl Log {
     /// Ends a generation of the fence, unless that has ended already, and returns the one that the log is in.
     /// The next generation starts at `fence`, and shuts out every batch of the earlier ones.
     pub async fn reset_fence(&self, generation: u64, fence: u64) -> Result<u64> {
-        let send = |node: Channel, Guard { log_id, .. }| async move {
+        let send = |node: Channel, Guard { attempt, log_id }| async move {
             let log = self.name().into();
-            let request = api::ResetFenceRequest { log, generation, fence, log_id, ..Default::default() };
+            let request = api::ResetFenceRequest { log, generation, fence, log_id, attempt, ..Default::default() };
             node.log().reset_fence(request).await
         };
         Ok(self.router().change(Some((self.name(), self.id)), send).await?.generation)

@@ -43,6 +43,39 @@ func (s *Store) PutAccessToken(t *loop.Task, token AccessToken) (revision Revisi
 	return revision, s.tokenMirror.await(t, revision)
 }
 
+// CreateAccessToken stores a token unless a copy of the request has, and returns what is stored. A token that is absent
+// may have been revoked and deleted, and must not return. So none is made if any has been deleted since the request's revision.
+func (s *Store) CreateAccessToken(t *loop.Task, token AccessToken, since Revision) (AccessToken, error) {
+	key := tokenPrefix + token.Digest
+	for {
+		purges, now, err := s.kv.Range(t, purgedKey, 0)
+		if err != nil {
+			return token, unreachable(err)
+		}
+		purged := Pair{Key: purgedKey}
+		if len(purges) > 0 {
+			purged.Revision = purges[0].Revision
+		}
+		// This read comes second, so that a token which is absent after such a deletion stays so.
+		switch found, _, err := s.kv.Range(t, key, 0); {
+		case err != nil:
+			return token, unreachable(err)
+		case len(found) > 0:
+			stored := AccessToken{Revision: found[0].Revision}
+			err := cmp.Or(decode(found[0], &stored), s.tokenMirror.await(t, stored.Revision))
+			return stored, err
+		case now < since || purged.Revision > since:
+			return token, new(Attempt).answer(notMade)
+		}
+		txn := Txn{If: []Pair{{Key: key}, purged}, Then: []Pair{{Key: key, Value: encode(token)}, versionPair(accessPrefix)}}
+		if token.Revision, err = s.commitChecked(t, txn); err != nil {
+			return token, unreachable(err)
+		} else if token.Revision != 0 {
+			return token, s.tokenMirror.await(t, token.Revision)
+		}
+	}
+}
+
 // DisabledAccessTokens returns those that wait to be confirmed or revoked.
 func (s *Store) DisabledAccessTokens(t *loop.Task) (disabled []AccessToken) {
 	if s.restoration.ID != 0 {

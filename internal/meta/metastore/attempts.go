@@ -28,7 +28,7 @@ const markPrefix = "marks/"
 // A ChangeKind groups the changes that can undo each other.
 type ChangeKind string
 
-// The kinds of change. All but the last four are to a log.
+// The kinds of change. All but the last five are to a log.
 const (
 	Creation     ChangeKind = "create"
 	Deletion     ChangeKind = "delete"
@@ -38,6 +38,8 @@ const (
 	MoveChange   ChangeKind = "move"
 	LossChange   ChangeKind = "loss"
 	Confirmation ChangeKind = "confirm"
+	// NewGeneration is a reset of the fence or a promotion.
+	NewGeneration ChangeKind = "generation"
 	// Migration is both a swap and a move.
 	Migration ChangeKind = "migrate"
 	// CursorChange needs no mark, since each cursor has a key of its own. See cursorattempts.go.
@@ -46,6 +48,7 @@ const (
 	DrainChange   ChangeKind = "drain"
 	ArchiveChange ChangeKind = "archives"
 	QuotaChange   ChangeKind = "quota"
+	Upgrade       ChangeKind = "upgrade"
 )
 
 // withdrawal is the mark of any change that lowers a log's trim target. See [Store.RaiseFloor].
@@ -75,7 +78,7 @@ func (a *Attempt) prefix() string {
 	switch a.Kind {
 	case Retirement, DrainChange:
 		return markPrefix + "nodes/" + a.Name + "/"
-	case ArchiveChange:
+	case ArchiveChange, Upgrade:
 		return markPrefix + "cluster/"
 	case QuotaChange:
 		return markPrefix + "quotas/" + a.Name + "/"
@@ -144,7 +147,7 @@ func refusalKey(name string) string {
 
 // obsoleteMarks deletes the marks that a deleted log does not need, since the next one's making stands for them all.
 func obsoleteMarks(name string) (pairs []Pair) {
-	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, MoveChange, LossChange, withdrawal, Confirmation} {
+	for _, kind := range []ChangeKind{TrimChange, PolicyChange, SwapChange, MoveChange, LossChange, withdrawal, Confirmation, NewGeneration} {
 		pairs = append(pairs, Pair{Key: (&Attempt{Name: name}).key(kind)})
 	}
 	return pairs
@@ -221,6 +224,28 @@ func (s *Store) Attempt(t *loop.Task, a Attempt, change func() error) error {
 	}
 }
 
+// WhenReady comes before a call that does no harm if it is made twice, but that ready may refuse now and accept later.
+// Once WhenReady has returned that refusal, it passes no attempt with the same revision.
+//
+// Only a refusal leaves a mark, so the call works while the store takes no writes. One attempt asks
+// ready and then reads the mark, and the other writes the mark and then asks again, so one sees the other.
+func (s *Store) WhenReady(t *loop.Task, a Attempt, ready func() error) error {
+	refusal := ready()
+	switch {
+	case refusal == nil:
+		if _, err := s.unmarked(t, &a); !errors.Is(err, errStale) {
+			return err
+		}
+		return a.answer(uncertain)
+	case api.AsError(refusal).Retryable():
+		return refusal
+	}
+	if _, err := s.shutOut(t, &a, refusal); err != nil {
+		return err
+	}
+	return ready()
+}
+
 // answer is what a late attempt tells its client.
 func (a *Attempt) answer(f fate) error {
 	switch {
@@ -238,7 +263,7 @@ func (a *Attempt) answer(f fate) error {
 // shutOut ends an attempt that has written nothing. It makes sure that the others are late, and returns what they have done.
 func (s *Store) shutOut(t *loop.Task, a *Attempt, outcome error) (fate, error) {
 	taken := api.AsError(outcome).GetCode() == api.Error_LOG_EXISTS
-	if a.Kind != ArchiveChange && a.Kind != QuotaChange && CheckName("log", a.Name) != nil {
+	if a.Kind != ArchiveChange && a.Kind != QuotaChange && a.Kind != Upgrade && CheckName("log", a.Name) != nil {
 		return notMade, nil
 	}
 	for {
@@ -305,7 +330,7 @@ func (s *Store) exists(a *Attempt) bool {
 	switch a.Kind {
 	case Retirement, DrainChange:
 		return s.nodes[a.Name].Name != ""
-	case ArchiveChange, QuotaChange:
+	case ArchiveChange, QuotaChange, Upgrade:
 		return true
 	}
 	return s.chains[a.Name] != nil

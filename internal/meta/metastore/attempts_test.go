@@ -267,3 +267,20 @@ func TestAChainThatSeldomRestsDoesNotHoldAChangeBack(t *testing.T) {
 		s.must(busy.Wait(s.Task))
 	})
 }
+
+func TestALateCopyDoesNotBringBackAnAccessTokenThatWasRevoked(t *testing.T) {
+	scenario(t, func(s *stage) {
+		token, since := metastore.AccessToken{Digest: "digest", Principal: "shop"}, s.store.Revision()
+		stored, err := s.a.CreateAccessToken(s.Task, token, since)
+		s.must(nil, err)
+		stored.Revoked = s.Now()
+		s.must(s.a.PutAccessToken(s.Task, stored))
+		if again, err := s.b.CreateAccessToken(s.Task, token, since); err != nil || again.Revoked.IsZero() {
+			t.Errorf("a copy after the revocation got %+v, %v", again, err)
+		}
+		s.must(s.a.DeleteLapsedAccessTokens(s.Task, s.Now(), nil))
+		if _, err := s.b.CreateAccessToken(s.Task, token, since); !api.AsError(err).GetNotMade() {
+			t.Errorf("a copy after the deletion got %v", err)
+		}
+	})
+}

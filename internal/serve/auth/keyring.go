@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -27,6 +28,13 @@ const IDLength = 12
 // NewSecret draws a secret. With 130 random bits it needs no salt and no slow hash.
 func NewSecret() (secret, digest string) {
 	secret = rand.Text()
+	return secret, digestOf(secret)
+}
+
+// SecretFor derives a secret from a request that holds a random seed, so that every copy of the request gives the same one.
+func SecretFor(request []byte) (secret, digest string) {
+	sum := sha256.Sum256(request)
+	secret = base32.StdEncoding.EncodeToString(sum[:])[:26]
 	return secret, digestOf(secret)
 }
 

@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -65,6 +66,8 @@ func (s *Server) keepTime(t *loop.Task) {
 	}
 }
 
+const leastSeedBytes = 16
+
 // CreateAccessToken implements [api.AccessServer].
 func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTokenRequest) (*api.CreateAccessTokenResponse, error) {
 	if s.Keyring == nil {
@@ -80,6 +83,13 @@ func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTok
 		return nil, auth.ErrTimeInDoubt
 	}
 	secret, digest := auth.NewSecret()
+	repeatable := len(req.Seed) > 0 || req.Revision != 0
+	if repeatable {
+		if len(req.Seed) < leastSeedBytes || req.Revision == 0 {
+			return nil, api.Errorf(api.Error_INVALID, "give both a revision and a seed of at least %d random bytes, or neither", leastSeedBytes)
+		}
+		secret, digest = auth.SecretFor(fmt.Appendf(nil, "%x %d %q %q %v", req.Seed, req.Revision, req.Principal, req.Grants, req.Ttl.AsDuration()))
+	}
 	token := metastore.AccessToken{
 		Digest: digest, Principal: req.Principal, Grants: req.Grants, Created: s.Keyring.Now().UTC(), CreatedBy: auth.From(ctx).Principal(),
 	}
@@ -90,14 +100,19 @@ func (s *Server) CreateAccessToken(ctx context.Context, req *api.CreateAccessTok
 		}
 	}
 	return write(ctx, s, func(t *loop.Task) (*api.CreateAccessTokenResponse, error) {
-		revision, err := s.Engine.Store.PutAccessToken(t, token)
+		var err error
+		if store := s.Engine.Store; !repeatable {
+			token.Revision, err = store.PutAccessToken(t, token)
+		} else if err = s.loadMirror(t); err == nil {
+			token, err = store.CreateAccessToken(t, token, store.FromClient(req.Revision))
+		}
 		if err == nil {
 			err = s.Engine.Store.SaveMarks(t)
 		}
 		if err != nil {
 			return nil, err
 		}
-		return &api.CreateAccessTokenResponse{Text: s.Keyring.Text(int64(revision), secret), AccessToken: describeAccessTokens(token)[0]}, nil
+		return &api.CreateAccessTokenResponse{Text: s.Keyring.Text(int64(token.Revision), secret), AccessToken: describeAccessTokens(token)[0]}, nil
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -46,6 +47,16 @@ func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*a
 	if _, err := call(ctx, s, func(t *loop.Task) (*api.ResetFenceResponse, error) { return nil, s.Engine.CheckFenceReset(t) }); err != nil {
 		return nil, err
 	}
+	err := s.whenReady(ctx, metastore.NewGeneration, req.Log, req.Attempt, func(t *loop.Task) error {
+		log, err := s.findPinned(t, ref(req))
+		if err != nil {
+			return err
+		}
+		return log.CheckGenerationBegun(t, req.Generation)
+	})
+	if err != nil {
+		return nil, err
+	}
 	share, err := s.awaitCredit(ctx, req.Log, 0)
 	if err != nil {
 		return nil, err
@@ -65,7 +76,7 @@ func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*a
 	if err != nil {
 		return nil, err
 	} else if now.Generation <= req.Generation {
-		return nil, api.Errorf(api.Error_INVALID, "the fence is in generation %d, not %d", now.Generation, req.Generation)
+		return nil, engine.FutureGeneration(now.Generation, req.Generation)
 	}
 	return &api.ResetFenceResponse{Generation: now.Generation}, nil
 }

@@ -79,6 +79,21 @@ func change[T any](ctx context.Context, s *Server, kind metastore.ChangeKind, na
 	})
 }
 
+// whenReady is [metastore.Store.WhenReady] for a call to the log with a name, or to the cluster. It passes any that has no revision.
+func (s *Server) whenReady(ctx context.Context, kind metastore.ChangeKind, name string, attempt *api.Attempt, ready func(*loop.Task) error) error {
+	if attempt.GetRevision() == 0 {
+		return nil
+	}
+	_, err := write(ctx, s, func(t *loop.Task) (none struct{}, _ error) {
+		if err := s.loadMirror(t); err != nil {
+			return none, err
+		}
+		store := s.Engine.Store
+		return none, store.WhenReady(t, metastore.Attempt{Kind: kind, Name: name, Since: store.FromClient(attempt.Revision)}, func() error { return ready(t) })
+	})
+	return err
+}
+
 // done answers again for a change that is complete once it is in the store, and has an empty response.
 func done[T any](*loop.Task) (*T, error) { return new(T), nil }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -182,6 +183,18 @@ func importRecords(req *api.ImportRequest) (records []batch.Record, end uint64, 
 
 // Promote implements [api.LogServer].
 func (s *Server) Promote(ctx context.Context, req *api.PromoteRequest) (*api.PromoteResponse, error) {
+	if req.ExpectTail != nil {
+		err := s.whenReady(ctx, metastore.NewGeneration, req.Log, req.Attempt, func(t *loop.Task) error {
+			log, err := s.findPinned(t, ref(req))
+			if err != nil {
+				return err
+			}
+			return log.CheckCopiedTo(t, batch.Position(*req.ExpectTail))
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	return call(ctx, s, func(t *loop.Task) (*api.PromoteResponse, error) {
 		log, err := s.findPinned(t, ref(req))
 		if err == nil && !req.Confirmed {

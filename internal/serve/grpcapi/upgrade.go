@@ -8,11 +8,24 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // ConfirmUpgrade implements [api.AdminServer].
 func (s *Server) ConfirmUpgrade(ctx context.Context, req *api.ConfirmUpgradeRequest) (*api.ConfirmUpgradeResponse, error) {
+	if req.Confirmed {
+		err := s.whenReady(ctx, metastore.Upgrade, "", req.Attempt, func(t *loop.Task) error {
+			if err := s.Engine.Store.Sync(t); err != nil || s.Engine.Store.ClusterVersion() >= version.Newest {
+				return err
+			}
+			_, err := s.Engine.FastLogs(req.KeepFast)
+			return cmp.Or(err, s.Engine.CheckUpgrade())
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	return write(ctx, s, func(t *loop.Task) (*api.ConfirmUpgradeResponse, error) {
 		store := s.Engine.Store
 		err := store.Sync(t)

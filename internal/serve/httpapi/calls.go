@@ -74,7 +74,7 @@ func resetFence(c *call) (any, error) {
 	if err := c.decode(req); err != nil {
 		return nil, err
 	}
-	if err := c.fromPath("log", &req.Log); err != nil {
+	if err := cmp.Or(c.fromPath("log", &req.Log), c.attemptFromQuery(&req.Attempt)); err != nil {
 		return nil, err
 	}
 	return c.ResetFence(c.ctx, req)

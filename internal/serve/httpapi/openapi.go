@@ -100,7 +100,7 @@ func operations(s apijson.Schemas) []operation {
 		{"POST /v1/logs/{log}/entries", "append", "Append one atomic batch, and answer once it is durable", key, apijson.Ref("Append"), answer(&api.AppendResponse{})},
 		{"GET /v1/logs/{log}/entries", "read", "Read entries, one to a line", read, nil, nil},
 		{"GET /v1/logs/{log}/tail", "getTail", "Check the tail, which covers every append that has been acknowledged", nil, nil, answer(&api.TailResponse{})},
-		{"POST /v1/logs/{log}/reset-fence", "resetFence", "Begin a new generation of the fence", nil, body(&api.ResetFenceRequest{}, "generation", "fence", "log_id"), answer(&api.ResetFenceResponse{})},
+		{"POST /v1/logs/{log}/reset-fence", "resetFence", "Begin a new generation of the fence", change, body(&api.ResetFenceRequest{}, "generation", "fence", "log_id"), answer(&api.ResetFenceResponse{})},
 		{"POST /v1/logs/{log}/trim", "trim", "Discard the entries before a position, as far as cursors allow", change, body(&api.TrimRequest{}, "before", "log_id"), answer(&api.TrimResponse{})},
 		{"PUT /v1/logs/{log}/cursors/{cursor}", "setCursor", "Create or move a cursor, which holds trimming back", change, body(&api.SetCursorRequest{}, "position", "log_id", "after_segment_id"), answer(&api.SetCursorResponse{})},
 		{"DELETE /v1/logs/{log}/cursors/{cursor}", "deleteCursor", "Delete a cursor, if it exists", logID, nil, answer(&api.DeleteCursorResponse{})},

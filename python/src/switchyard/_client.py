@@ -30,14 +30,10 @@ from switchyard.v1 import admin_pb2, log_pb2
 
 BUFFER_BYTES = 64 << 20
 
+ChangeToLog = log_pb2.TrimRequest | log_pb2.ResetFenceRequest | log_pb2.SetCursorRequest | log_pb2.DeleteCursorRequest
 Change = TypeVar(
     "Change",
-    bound=admin_pb2.CreateLogRequest
-    | admin_pb2.DeleteLogRequest
-    | admin_pb2.SwapRequest
-    | log_pb2.TrimRequest
-    | log_pb2.SetCursorRequest
-    | log_pb2.DeleteCursorRequest,
+    bound=admin_pb2.CreateLogRequest | admin_pb2.DeleteLogRequest | admin_pb2.SwapRequest | ChangeToLog,
 )
 
 
@@ -293,9 +289,8 @@ class Log:
 
         The next generation starts at `fence`, and shuts out every batch of the earlier ones.
         """
-        log_id = await self._identify()
-        request = log_pb2.ResetFenceRequest(log=self.name, log_id=log_id, generation=generation, fence=fence)
-        return (await _call(self._router, lambda node: node.log.ResetFence, request, changes=True)).generation
+        request = log_pb2.ResetFenceRequest(log=self.name, generation=generation, fence=fence)
+        return (await _change(self._router, lambda node: node.log.ResetFence, request)).generation
 
     async def set_cursor(self, name: str, position: int, *, after_segment: int = 0) -> None:
         """Creates or moves a named cursor, which holds trimming back. It checks `after_segment` as `read` does."""
@@ -306,12 +301,6 @@ class Log:
         """Removes a cursor, if it exists."""
         request = log_pb2.DeleteCursorRequest(log=self.name, name=name)
         await _change(self._router, lambda node: node.log.DeleteCursor, request)
-
-    async def _identify(self) -> int:
-        """What keeps a retry from reaching a later log of the same name."""
-        return (
-            await _call(self._router, lambda node: node.log.Identify, log_pb2.IdentifyRequest(log=self.name))
-        ).log_id
 
     async def swap(self, layout: admin_pb2.Layout, *, confirmed: bool = False) -> admin_pb2.Segment:
         """Opens a segment with this layout, and returns it once it takes appends.
@@ -368,7 +357,7 @@ async def _change(
     async def attempt(node: Connection) -> Response:
         metadata = router.nodes.credentials.metadata()
         if not request.HasField("attempt"):
-            if isinstance(request, log_pb2.TrimRequest | log_pb2.SetCursorRequest | log_pb2.DeleteCursorRequest):
+            if isinstance(request, ChangeToLog):
                 found = await node.log.Identify(log_pb2.IdentifyRequest(log=request.log), metadata=metadata)
                 request.log_id = request.log_id or found.log_id  # No retry may reach a later log of the same name.
                 request.attempt.revision = found.revision

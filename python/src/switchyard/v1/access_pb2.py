@@ -26,7 +26,7 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aswitchyard/v1/access.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x01\n\x0b\x41\x63\x63\x65ssToken\x12\n\n\x02id\x18\x01 \x01(\t\x12\x11\n\tprincipal\x18\x02 \x01(\t\x12\x0e\n\x06grants\x18\x03 \x03(\t\x12+\n\x07\x63reated\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\ncreated_by\x18\x05 \x01(\t\x12+\n\x07\x65xpires\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07revoked\x18\x07 \x01(\x08\x12\x0e\n\x06\x64igest\x18\x08 \x01(\t\x12\x10\n\x08\x64isabled\x18\t \x01(\x08\"e\n\x18\x43reateAccessTokenRequest\x12\x11\n\tprincipal\x18\x01 \x01(\t\x12\x0e\n\x06grants\x18\x02 \x03(\t\x12&\n\x03ttl\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\"[\n\x19\x43reateAccessTokenResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\x12\x30\n\x0c\x61\x63\x63\x65ss_token\x18\x02 \x01(\x0b\x32\x1a.switchyard.v1.AccessToken\"(\n\x17ListAccessTokensRequest\x12\r\n\x05\x61\x66ter\x18\x01 \x01(\x03\"[\n\x18ListAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x0c\n\x04next\x18\x02 \x01(\x03\"&\n\x18RevokeAccessTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t\"0\n\x19RevokeAccessTokenResponse\x12\x13\n\x0bunconfirmed\x18\x01 \x03(\t\"6\n\x1a\x43onfirmAccessTokensRequest\x12\x0b\n\x03ids\x18\x01 \x03(\t\x12\x0b\n\x03\x61ll\x18\x02 \x01(\x08\".\n\x1b\x43onfirmAccessTokensResponse\x12\x0f\n\x07\x65nabled\x18\x01 \x01(\x04\"\"\n\x11\x41\x64mitNodesRequest\x12\r\n\x05nodes\x18\x01 \x03(\t\"\x14\n\x12\x41\x64mitNodesResponse\"7\n\x19MirrorAccessTokensRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x03\"\xb9\x01\n\x1aMirrorAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x0f\n\x07\x63luster\x18\x03 \x01(\t\x12\x0c\n\x04more\x18\x04 \x01(\x08\x12\x0e\n\x06purged\x18\x05 \x01(\x03\x12\'\n\x03now\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp2\xe9\x04\n\x06\x41\x63\x63\x65ss\x12\x66\n\x11\x43reateAccessToken\x12\'.switchyard.v1.CreateAccessTokenRequest\x1a(.switchyard.v1.CreateAccessTokenResponse\x12\x63\n\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a\'.switchyard.v1.ListAccessTokensResponse\x12\x66\n\x11RevokeAccessToken\x12\'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12l\n\x13\x43onfirmAccessTokens\x12).switchyard.v1.ConfirmAccessTokensRequest\x1a*.switchyard.v1.ConfirmAccessTokensResponse\x12Q\n\nAdmitNodes\x12 .switchyard.v1.AdmitNodesRequest\x1a!.switchyard.v1.AdmitNodesResponse\x12i\n\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseBU\n\x1aio.github.switchyardlog.v1B\x0b\x41\x63\x63\x65ssProtoP\x01Z(github.com/switchyard-log/switchyard/apib\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aswitchyard/v1/access.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x01\n\x0b\x41\x63\x63\x65ssToken\x12\n\n\x02id\x18\x01 \x01(\t\x12\x11\n\tprincipal\x18\x02 \x01(\t\x12\x0e\n\x06grants\x18\x03 \x03(\t\x12+\n\x07\x63reated\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\ncreated_by\x18\x05 \x01(\t\x12+\n\x07\x65xpires\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07revoked\x18\x07 \x01(\x08\x12\x0e\n\x06\x64igest\x18\x08 \x01(\t\x12\x10\n\x08\x64isabled\x18\t \x01(\x08\"\x85\x01\n\x18\x43reateAccessTokenRequest\x12\x11\n\tprincipal\x18\x01 \x01(\t\x12\x0e\n\x06grants\x18\x02 \x03(\t\x12&\n\x03ttl\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0c\n\x04seed\x18\x14 \x01(\x0c\x12\x10\n\x08revision\x18\x15 \x01(\x04\"[\n\x19\x43reateAccessTokenResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\x12\x30\n\x0c\x61\x63\x63\x65ss_token\x18\x02 \x01(\x0b\x32\x1a.switchyard.v1.AccessToken\"(\n\x17ListAccessTokensRequest\x12\r\n\x05\x61\x66ter\x18\x01 \x01(\x03\"[\n\x18ListAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x0c\n\x04next\x18\x02 \x01(\x03\"&\n\x18RevokeAccessTokenRequest\x12\n\n\x02id\x18\x01 \x01(\t\"0\n\x19RevokeAccessTokenResponse\x12\x13\n\x0bunconfirmed\x18\x01 \x03(\t\"6\n\x1a\x43onfirmAccessTokensRequest\x12\x0b\n\x03ids\x18\x01 \x03(\t\x12\x0b\n\x03\x61ll\x18\x02 \x01(\x08\".\n\x1b\x43onfirmAccessTokensResponse\x12\x0f\n\x07\x65nabled\x18\x01 \x01(\x04\"\"\n\x11\x41\x64mitNodesRequest\x12\r\n\x05nodes\x18\x01 \x03(\t\"\x14\n\x12\x41\x64mitNodesResponse\"7\n\x19MirrorAccessTokensRequest\x12\x0b\n\x03log\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x03\"\xb9\x01\n\x1aMirrorAccessTokensResponse\x12\x31\n\raccess_tokens\x18\x01 \x03(\x0b\x32\x1a.switchyard.v1.AccessToken\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x0f\n\x07\x63luster\x18\x03 \x01(\t\x12\x0c\n\x04more\x18\x04 \x01(\x08\x12\x0e\n\x06purged\x18\x05 \x01(\x03\x12\'\n\x03now\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp2\xe9\x04\n\x06\x41\x63\x63\x65ss\x12\x66\n\x11\x43reateAccessToken\x12\'.switchyard.v1.CreateAccessTokenRequest\x1a(.switchyard.v1.CreateAccessTokenResponse\x12\x63\n\x10ListAccessTokens\x12&.switchyard.v1.ListAccessTokensRequest\x1a\'.switchyard.v1.ListAccessTokensResponse\x12\x66\n\x11RevokeAccessToken\x12\'.switchyard.v1.RevokeAccessTokenRequest\x1a(.switchyard.v1.RevokeAccessTokenResponse\x12l\n\x13\x43onfirmAccessTokens\x12).switchyard.v1.ConfirmAccessTokensRequest\x1a*.switchyard.v1.ConfirmAccessTokensResponse\x12Q\n\nAdmitNodes\x12 .switchyard.v1.AdmitNodesRequest\x1a!.switchyard.v1.AdmitNodesResponse\x12i\n\x12MirrorAccessTokens\x12(.switchyard.v1.MirrorAccessTokensRequest\x1a).switchyard.v1.MirrorAccessTokensResponseBU\n\x1aio.github.switchyardlog.v1B\x0b\x41\x63\x63\x65ssProtoP\x01Z(github.com/switchyard-log/switchyard/apib\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -36,30 +36,30 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._serialized_options = b'\n\032io.github.switchyardlog.v1B\013AccessProtoP\001Z(github.com/switchyard-log/switchyard/api'
   _globals['_ACCESSTOKEN']._serialized_start=111
   _globals['_ACCESSTOKEN']._serialized_end=332
-  _globals['_CREATEACCESSTOKENREQUEST']._serialized_start=334
-  _globals['_CREATEACCESSTOKENREQUEST']._serialized_end=435
-  _globals['_CREATEACCESSTOKENRESPONSE']._serialized_start=437
-  _globals['_CREATEACCESSTOKENRESPONSE']._serialized_end=528
-  _globals['_LISTACCESSTOKENSREQUEST']._serialized_start=530
-  _globals['_LISTACCESSTOKENSREQUEST']._serialized_end=570
-  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_start=572
-  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_end=663
-  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_start=665
-  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_end=703
-  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_start=705
-  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_end=753
-  _globals['_CONFIRMACCESSTOKENSREQUEST']._serialized_start=755
-  _globals['_CONFIRMACCESSTOKENSREQUEST']._serialized_end=809
-  _globals['_CONFIRMACCESSTOKENSRESPONSE']._serialized_start=811
-  _globals['_CONFIRMACCESSTOKENSRESPONSE']._serialized_end=857
-  _globals['_ADMITNODESREQUEST']._serialized_start=859
-  _globals['_ADMITNODESREQUEST']._serialized_end=893
-  _globals['_ADMITNODESRESPONSE']._serialized_start=895
-  _globals['_ADMITNODESRESPONSE']._serialized_end=915
-  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_start=917
-  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_end=972
-  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_start=975
-  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_end=1160
-  _globals['_ACCESS']._serialized_start=1163
-  _globals['_ACCESS']._serialized_end=1780
+  _globals['_CREATEACCESSTOKENREQUEST']._serialized_start=335
+  _globals['_CREATEACCESSTOKENREQUEST']._serialized_end=468
+  _globals['_CREATEACCESSTOKENRESPONSE']._serialized_start=470
+  _globals['_CREATEACCESSTOKENRESPONSE']._serialized_end=561
+  _globals['_LISTACCESSTOKENSREQUEST']._serialized_start=563
+  _globals['_LISTACCESSTOKENSREQUEST']._serialized_end=603
+  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_start=605
+  _globals['_LISTACCESSTOKENSRESPONSE']._serialized_end=696
+  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_start=698
+  _globals['_REVOKEACCESSTOKENREQUEST']._serialized_end=736
+  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_start=738
+  _globals['_REVOKEACCESSTOKENRESPONSE']._serialized_end=786
+  _globals['_CONFIRMACCESSTOKENSREQUEST']._serialized_start=788
+  _globals['_CONFIRMACCESSTOKENSREQUEST']._serialized_end=842
+  _globals['_CONFIRMACCESSTOKENSRESPONSE']._serialized_start=844
+  _globals['_CONFIRMACCESSTOKENSRESPONSE']._serialized_end=890
+  _globals['_ADMITNODESREQUEST']._serialized_start=892
+  _globals['_ADMITNODESREQUEST']._serialized_end=926
+  _globals['_ADMITNODESRESPONSE']._serialized_start=928
+  _globals['_ADMITNODESRESPONSE']._serialized_end=948
+  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_start=950
+  _globals['_MIRRORACCESSTOKENSREQUEST']._serialized_end=1005
+  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_start=1008
+  _globals['_MIRRORACCESSTOKENSRESPONSE']._serialized_end=1193
+  _globals['_ACCESS']._serialized_start=1196
+  _globals['_ACCESS']._serialized_end=1813
 # @@protoc_insertion_point(module_scope)

@@ -85,8 +85,16 @@ class CreateAccessTokenRequest(_message.Message):
     PRINCIPAL_FIELD_NUMBER: _builtins.int
     GRANTS_FIELD_NUMBER: _builtins.int
     TTL_FIELD_NUMBER: _builtins.int
+    SEED_FIELD_NUMBER: _builtins.int
+    REVISION_FIELD_NUMBER: _builtins.int
     principal: _builtins.str
     """Up to 64 letters, digits, dashes and underscores."""
+    seed: _builtins.bytes
+    """With these two, all copies of the request make one token and get its text. Without them, each makes its own.
+    The seed is at least 16 random bytes, and is as secret as the token. The revision is from GetRevision.
+    After STALE, which has not_made, the request has left no token, and can be sent with a new revision.
+    """
+    revision: _builtins.int
     @_builtins.property
     def grants(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -99,10 +107,12 @@ class CreateAccessTokenRequest(_message.Message):
         principal: _builtins.str = ...,
         grants: _abc.Iterable[_builtins.str] | None = ...,
         ttl: _duration_pb2.Duration | None = ...,
+        seed: _builtins.bytes = ...,
+        revision: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["ttl", b"ttl"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grants", b"grants", "principal", b"principal", "ttl", b"ttl"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grants", b"grants", "principal", b"principal", "revision", b"revision", "seed", b"seed", "ttl", b"ttl"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -882,21 +882,27 @@ class ConfirmUpgradeRequest(_message.Message):
 
     CONFIRMED_FIELD_NUMBER: _builtins.int
     KEEP_FAST_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     confirmed: _builtins.bool
     """It gives the caller's word that no node will have to go back. See Error.UNCONFIRMED."""
     @_builtins.property
     def keep_fast(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The logs that are to keep the fast commit rule. Before the version rises, all others are swapped to the default."""
 
+    @_builtins.property
+    def attempt(self) -> _log_pb2.Attempt:
+        """Without it, a copy of a request that was refused may be carried out once every node is ready."""
+
     def __init__(
         self,
         *,
         confirmed: _builtins.bool = ...,
         keep_fast: _abc.Iterable[_builtins.str] | None = ...,
+        attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["confirmed", b"confirmed", "keep_fast", b"keep_fast"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "keep_fast", b"keep_fast"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1096,6 +1096,7 @@ class PromoteRequest(_message.Message):
     LOG_ID_FIELD_NUMBER: _builtins.int
     EXPECT_TAIL_FIELD_NUMBER: _builtins.int
     CONFIRMED_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     log_id: _builtins.int
     """See Identify."""
@@ -1105,6 +1106,10 @@ class PromoteRequest(_message.Message):
     """The caller has stopped the source and waited for the rest of it, or takes it for lost. Without
     this, a standby that follows its source fails with UNCONFIRMED, from cluster version 4.
     """
+    @_builtins.property
+    def attempt(self) -> Global___Attempt:
+        """Without it, a copy of a request that got WRONG_TAIL may be carried out when the standby reaches expect_tail."""
+
     def __init__(
         self,
         *,
@@ -1112,10 +1117,11 @@ class PromoteRequest(_message.Message):
         log_id: _builtins.int = ...,
         expect_tail: _builtins.int | None = ...,
         confirmed: _builtins.bool = ...,
+        attempt: Global___Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "expect_tail", b"expect_tail"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "attempt", b"attempt", "expect_tail", b"expect_tail"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "confirmed", b"confirmed", "expect_tail", b"expect_tail", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "attempt", b"attempt", "confirmed", b"confirmed", "expect_tail", b"expect_tail", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__expect_tail: _TypeAlias = _typing.Literal["expect_tail"]  # noqa: Y015
     _WhichOneofArgType__expect_tail: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail"]  # noqa: Y015
@@ -1151,6 +1157,7 @@ class ResetFenceRequest(_message.Message):
     GENERATION_FIELD_NUMBER: _builtins.int
     FENCE_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
+    ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     generation: _builtins.int
     """The generation to end, which a tail check gives. If it has ended, the call does nothing."""
@@ -1158,6 +1165,10 @@ class ResetFenceRequest(_message.Message):
     """The fence with which the next generation starts. The highest, 2^64 - 1, stops the log: no append lands until another reset."""
     log_id: _builtins.int
     """See Identify."""
+    @_builtins.property
+    def attempt(self) -> Global___Attempt:
+        """Without it, a copy of a request that was refused for a future generation may be carried out when that begins."""
+
     def __init__(
         self,
         *,
@@ -1165,10 +1176,11 @@ class ResetFenceRequest(_message.Message):
         generation: _builtins.int = ...,
         fence: _builtins.int = ...,
         log_id: _builtins.int = ...,
+        attempt: Global___Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["fence", b"fence", "generation", b"generation", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "fence", b"fence", "generation", b"generation", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
