@@ -68,7 +68,7 @@ func change[T any](ctx context.Context, s *Server, kind metastore.ChangeKind, na
 			}
 		}
 		attempt.Since = s.Engine.Store.FromClient(req.GetAttempt().GetRevision())
-		if again != nil && req.GetAttempt().GetId() != 0 { // Without an ID, a request that is alike may be another caller's.
+		if again != nil && hasID(req) { // Without an ID, a request that is alike may be another caller's.
 			attempt.Again = run(again)
 		}
 		err = s.Engine.Store.Attempt(t, attempt, run(f))
@@ -119,6 +119,12 @@ func destructive(req changeRequest) bool {
 		return req.Confirmed
 	}
 	return false
+}
+
+// hasID reports whether a request has a random number that no other caller's has.
+func hasID(req changeRequest) bool {
+	older, ok := req.(interface{ GetRequestId() uint64 })
+	return req.GetAttempt().GetId() != 0 || ok && older.GetRequestId() != 0
 }
 
 // changeID is the client's ID for a change. Failing that it is a digest of the request and its revision, which every copy shares.

@@ -80,3 +80,14 @@ func TestACopyOfARequestWithoutAnIDIsKnownByItsContents(t *testing.T) {
 		require.True(t, another.GetNotMade() && !another.GetMayHaveChanged(), another)
 	}
 }
+
+// The clients of 0.2.1 give a deletion an ID, but not its attempt.
+func TestACopyOfADeletionWithARequestIDSucceeds(t *testing.T) {
+	d := start(t)
+	now, err := d.GetRevision(d.ctx, &api.GetRevisionRequest{})
+	require.NoError(t, err)
+	request := &api.DeleteLogRequest{Log: "log", RequestId: 7, Confirmed: true, Attempt: &api.Attempt{Revision: now.Revision, First: true}}
+	for range 2 {
+		require.NoError(t, second(api.NewAdminClient(d.conn).DeleteLog(d.ctx, request)))
+	}
+}
