@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // etcd keeps a number of entries in memory whatever their size, all that it has yet to apply, and all that arrive while it sends its
@@ -97,17 +98,45 @@ func committedEntries(log *raft.MemoryStorage, committed func() uint64, after, u
 }
 
 // shed drops the oldest entries that are beyond the bound. A member that still needs one is sent the database.
+//
+// etcd itself drops none while it sends its database, nor for 30 s afterwards, though the receiver
+// usually catches up within a second. Those entries would count as [Member.Excess], and slow the
+// appends down. So meanwhile only those that some member has yet to get are kept beyond the usual.
 func (b *backlog) shed(node raft.Node) {
-	limit := b.maxKept()
+	last := b.lastBeyond(b.maxKept())
 	if b.sending.Load() > 0 {
-		limit = b.maxSending()
+		applied := b.server.AppliedIndex()
+		usual := max(last, applied-min(applied, b.usualEntries))
+		last = max(min(usual, b.receivedByAll(node.Status())), b.lastBeyond(b.maxSending()))
 	}
-	entries := b.entries(0, b.server.AppliedIndex())
-	for _, entry := range slices.Backward(entries) {
+	if last > 0 {
+		snapshot, _ := b.log.Snapshot() // Neither fails but for what has gone already.
+		_ = b.log.Compact(min(last, snapshot.GetMetadata().GetIndex(), node.Status().Applied))
+	}
+}
+
+// lastBeyond is the index of the last applied entry that does not fit into so many bytes beside the later ones, or zero.
+func (b *backlog) lastBeyond(limit int) uint64 {
+	for _, entry := range slices.Backward(b.entries(0, b.server.AppliedIndex())) {
 		if limit -= len(entry.Data); limit < 0 {
-			snapshot, _ := b.log.Snapshot() // Neither fails but for what has gone already.
-			_ = b.log.Compact(min(entry.GetIndex(), snapshot.GetMetadata().GetIndex(), node.Status().Applied))
-			return
+			return entry.GetIndex()
 		}
 	}
+	return 0
+}
+
+// receivedByAll is the index up to which no member needs the entries in memory: each has them, or is getting them in the database.
+func (b *backlog) receivedByAll(status raft.Status) uint64 {
+	first, _ := b.log.FirstIndex()
+	received := uint64(math.MaxUint64)
+	for _, peer := range status.Progress {
+		has := peer.Match
+		if peer.State != tracker.StateReplicate {
+			has = peer.Next - 1
+		}
+		if has+1 >= first { // One that is further behind has yet to be sent the database.
+			received = min(received, has)
+		}
+	}
+	return received
 }

@@ -145,7 +145,8 @@ func TestALeaderKeepsWhatIsAppendedWhileItSendsItsDatabase(t *testing.T) {
 	member := startLocal(t, members.Members[0].Config)
 	members.AwaitAll()
 	eventually(t, func() error { return member.MoveLeader(t.Context(), "e1") })
-	cluster, live := watched{etcdtest.Dial(t, members.Endpoints()[1:]), member}, loop.Start()
+	members.Members[2].Kill() // It stands for the receiver, which takes no entries meanwhile.
+	cluster, live := watched{etcdtest.Dial(t, members.Endpoints()[1:2]), member}, loop.Start()
 	defer live.Stop()
 
 	defer member.BeginSending()()
@@ -159,4 +160,33 @@ func TestALeaderKeepsWhatIsAppendedWhileItSendsItsDatabase(t *testing.T) {
 		return err
 	}))
 	require.GreaterOrEqual(t, member.KeptBytes(), written, "the receiver will need the database again")
+}
+
+// etcd counts a transfer as under way for 30 s after it has ended.
+func TestAfterATransferALeaderKeepsOnlyWhatSomeMemberStillNeeds(t *testing.T) {
+	t.Parallel()
+	const memory, entryBytes, written = 64 << 20, 16 << 10, 16 << 20
+	members := etcdtest.New(t, etcd.Data)
+	members.Members[0].Config.Memory = memory
+	members.Members[1].Start()
+	members.Members[2].Start()
+	member := startLocal(t, members.Members[0].Config)
+	members.AwaitAll()
+	eventually(t, func() error { return member.MoveLeader(t.Context(), "e1") })
+	n := newNode(t, member, nil, "/")
+
+	defer member.BeginSending()()
+	members.Members[2].Freeze()
+	for range written / entryBytes {
+		n.put(pair{Key: "key", Value: make([]byte, entryBytes)})
+	}
+	require.GreaterOrEqual(t, member.KeptBytes(), written, "the receiver has yet to get them")
+
+	members.Members[2].Thaw()
+	eventually(t, func() error {
+		if excess := member.Excess(); excess > memory/16 {
+			return fmt.Errorf("every member has caught up, and %d bytes still slow the appends down", excess)
+		}
+		return nil
+	})
 }
