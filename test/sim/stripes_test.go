@@ -197,6 +197,23 @@ func TestALostServerOrReplicaCostsReadersLessThan100ms(t *testing.T) {
 	}
 }
 
+// Each of the two nodes without a copy is up, and would be the readers' only choice beside the other.
+func TestReadersTurnToTheReplicasWhileTheSequencerIsCutFromTheOtherNodes(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, busy: true, relaying: true, large: true}, func(s *scenario) {
+		b := s.busy(3)
+		defer b.stop()
+		open := s.chain().Open()
+		s.drop(func(m *message) bool {
+			holds := func(node string) bool { return slices.Contains(open.Placement.Nodes(), node) }
+			return m.from == open.Sequencer && !holds(m.to) || m.to == open.Sequencer && !holds(m.from)
+		})
+		s.wait(5 * time.Second)
+		lag := b.worstLag(5 * time.Second)
+		s.expect(lag < 100*time.Millisecond, "a reader was %v behind", lag)
+	})
+}
+
 // The other nodes find nothing wrong with such a stripe server, so they go on advising it.
 func TestReadersGoAroundAServerThatAnswersButFetchesNothing(t *testing.T) {
 	t.Parallel()

@@ -90,6 +90,9 @@ func (g *Gateway) stripeServers(log *virtuallog.Log) []string {
 		if peer := g.peers.Get(node.Name); node.State != metastore.Serving || peer.Absent() || peer.Draining || node.Name == open.Sequencer {
 			continue
 		}
+		if !g.peers.Get(open.Sequencer).Lost && !g.peers.Get(node.Name).Reaches(open.Sequencer) {
+			continue // It is well, but hears of no commit.
+		}
 		servers[i] = node.Address
 		if !slices.Contains(holders, node.Name) {
 			spareZones = append(spareZones, node.Zone)
