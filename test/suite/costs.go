@@ -24,8 +24,11 @@ type cost struct {
 	measured bool
 }
 
-// unmeasured is more than nine tests in ten take, so a new test starts early and with room.
-var unmeasured = cost{seconds: 60, cores: 2, megabytes: 2000, disk: 1500}
+// unmeasured is more than nine tests in ten take, so a new test starts early and with room. On a
+// small machine it gets less, or each new test would run by itself.
+func unmeasured(cores int) cost {
+	return cost{seconds: 60, cores: min(max(float64(cores)/8, 0.75), 2), megabytes: 2000, disk: 1000}
+}
 
 // isLight picks the tests of 'make test'. One that has never been measured counts as light.
 func (c cost) isLight() bool {

@@ -154,7 +154,7 @@ func (p *planner) addTest(label string, t goTest, m mode, tools bool) *job {
 func (p *planner) add(j *job) *job {
 	var ok bool
 	if j.cost, ok = p.costs[j.name]; !ok {
-		j.cost = unmeasured
+		j.cost = unmeasured(p.cores)
 	}
 	p.jobs = append(p.jobs, j)
 	return j
