@@ -130,6 +130,9 @@ func (r *runner) execute(ctx context.Context, j *job, res *result) error {
 	if j.class == computing {
 		limit *= 3 // It waits for all the others.
 	}
+	if j.isBuild() {
+		limit = max(limit, 30*time.Minute)
+	}
 	command := slices.Concat([]string{"nice", "-n", fmt.Sprint(niceness(j))}, j.command)
 	if j.test != "" {
 		// A Go test ends itself first, and names the subtests that were running.
