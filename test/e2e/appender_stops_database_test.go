@@ -33,7 +33,7 @@ func TestAReplicaWithoutAStoreNeedsNoAdminToBeFoundAfterALoss(t *testing.T) {
 	log := c.as(t, c.issue(t, "app", "append:config", "read:config").option()).Log("config")
 	db := must(configdb.Start(bounded(t), configdb.Config{Replica: replica.Config{Log: log}, ClientURL: "http://127.0.0.1:1"}))(t)
 	defer db.Close()
-	await(t, "it has set a cursor", func() bool { return len(must(log.Cursors(bounded(t), "app.replica-"))(t)) == 1 })
+	await(t, "an operator's survey lists it", func() bool { return len(must(replica.Survey(bounded(t), c.client.Log("config")))(t)) == 1 })
 }
 
 func TestAReplicaOnLoopbackAlsoKeepsAppendersOutOfItsLog(t *testing.T) {
