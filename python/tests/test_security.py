@@ -92,3 +92,10 @@ def test_a_writer_outlives_a_file_that_holds_no_access_token(secured: Cluster, t
                 orders.append(b"turned away")
             file.write_text(good)
             orders.append(b"let in")
+
+
+def test_an_authority_may_begin_with_a_byte_order_mark(secured: Cluster, tmp_path: Path) -> None:
+    (ca := tmp_path / "ca.crt").write_text(Path(secured.manifest["ca"]).read_text(), "utf-8-sig")
+    token = secured.manifest["access_token_file"]
+    with switchyard.Client(secured.endpoints(), ca=ca, access_token_file=token, only_grpc=True) as client:
+        assert client.status().nodes

@@ -1,5 +1,6 @@
 """Whom the client trusts, and who it says it is."""
 
+import codecs
 import os
 import re
 import ssl
@@ -35,7 +36,8 @@ class Credentials:
         self._only_grpc = only_grpc
         self._tls = self._direct_tls = None
         if ca or self._text:  # An access token is never sent in the clear.
-            self._tls = grpc.ssl_channel_credentials(Path(ca).read_bytes() if ca else None)
+            authorities = Path(ca).read_bytes().removeprefix(codecs.BOM_UTF8) if ca else None
+            self._tls = grpc.ssl_channel_credentials(authorities)
             try:
                 self._direct_tls = ssl.create_default_context(cafile=ca)
             except ssl.SSLError as error:
