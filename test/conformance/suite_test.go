@@ -29,6 +29,8 @@ type testCase struct {
 	run  func(*session)
 	// ownNodes is the size of the cluster that the case needs to itself, if it does.
 	ownNodes int
+	// nodeArgs are further arguments for the nodes of that cluster.
+	nodeArgs []string
 	layout   *api.Layout
 	// inClear is set if the case ends every access token, as a restore does.
 	inClear bool
@@ -63,6 +65,7 @@ var cases = []testCase{
 	{name: "fence/lead", run: noTwoLeadersShareAFence},
 	{name: "fence/next-log", run: aCandidateKeepsToItsLog, ownNodes: 3, inClear: true},
 	{name: "fence/term-of-deleted-log", run: aTermEndsWithItsLog},
+	{name: "fence/term-of-forgotten-log", run: aTermEndsWithItsLog, ownNodes: 3, nodeArgs: []string{"--initial-cluster-version", "3"}},
 	{name: "fence/term-of-next-log", run: aTermCountsInTheLogThatItsWriterMovesTo},
 	{name: "read/resumes", run: aReadResumesWhereItWas},
 	{name: "read/limit", run: aResumedReadKeepsItsLimit},
@@ -123,12 +126,13 @@ func (c testCase) cluster(t *testing.T, shared *localcluster.Cluster) *localclus
 	if c.ownNodes == 0 {
 		return shared
 	}
-	return startCluster(t, c.ownNodes, shared.Manifest().CA != "" && !c.inClear)
+	return startCluster(t, c.ownNodes, shared.Manifest().CA != "" && !c.inClear, c.nodeArgs...)
 }
 
 // startCluster starts nodes that do not take a busy machine's pauses for failures. They are not what is tested, so they have no race detector.
-func startCluster(t *testing.T, nodes int, secure bool) *localcluster.Cluster {
+func startCluster(t *testing.T, nodes int, secure bool, nodeArgs ...string) *localcluster.Cluster {
 	config := localcluster.Config{Binary: *nodeBinary, Nodes: nodes, Secure: secure, NodeArgs: []string{"--least-silence", "2s", "--repair-after", "1h"}}
+	config.NodeArgs = append(config.NodeArgs, nodeArgs...)
 	if config.Binary == "" {
 		config.Binary = localtest.PlainBinary(t)
 	}

@@ -7,7 +7,8 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 )
 
-// Both logs are in generation 0, and the old leader's fence is no lower than the new one's. So only its client can tell that its term is over.
+// Both logs are in generation 0. Below cluster version 4 the new one inherits no fence, so the old leader's is no
+// lower than the new leader's, and only its client can tell that its term is over.
 func aTermEndsWithItsLog(s *session) {
 	s.do("lead entries=old", "ok 1 0")
 	s.do("lead entries=old", "ok 3 0")
