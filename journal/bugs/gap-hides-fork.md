@@ -15,6 +15,9 @@ Found by a tester, a wrong answer. **Fixed.**
   In one run the restored log drew X, and in the other the missed history did. Nothing that is stored has X.
 - **Last fix.** [Such a log answers `FORKED`](../../internal/meta/chain/unmarked.go) to every ID that it cannot prove to be its own. It also begins to mark its new segments, so the doubt ends at some position.
   This was first rejected, because a database's replica stops at `FORKED` where `TRIMMED` has it load a snapshot. But a stop loses nothing, and a replica that held the only copy of the other history's writes is better stopped.
-- **Cost.** A reader that is both trimmed past and older than the marks must start afresh, though it may have been right. A restore that is repeated before the log has gone on counts as such a fork.
+- **What that fix broke.** It took the head's list of restores to be in order, but a rebuild sorts the earlier ones by their random IDs. From the third restore on, an honest reader could get `FORKED`, and one of a missed history `TRIMMED`.
+  A rebuild also dropped a branch that had not begun, which then counted as a fork without marks. A standby's branch begins only with its promotion, so a standby that was restored twice refused its slow readers.
+  Each restore now leaves a branch, and those keep the order. One without a position is doubted only if the log may have begun it after the last record.
+- **Cost.** A reader that is both trimmed past and older than the marks must start afresh, though it may have been right.
   Two segments of a restored log with the same number have the same ID once in 2^31 times. An unmarked ID passes for a marked one about once in 65,000 times.
-- **Tests.** `fork_test.go` in `internal/control/repair`, `unmarked_test.go` in `internal/meta/chain`, and `TestAReaderOfTheSourceIsToldOfAPromotionThoughItsPositionIsTrimmed` in `test/sim`.
+- **Tests.** `fork_test.go` in `internal/control/repair`, `unmarked_test.go` in `internal/meta/chain`, and `TestAReaderOfTheSourceIsToldOfAPromotionThoughItsPositionIsTrimmed` and `TestAReaderOfTheSourceIsNotBeyondAForkInAStandbyThatWasRestoredTwice` in `test/sim`.

@@ -144,6 +144,32 @@ func TestAReaderOfTheSourceIsNotBeyondAForkInATrimmedStandby(t *testing.T) {
 	})
 }
 
+// A standby's branch begins only with its promotion, so its restores leave no position. They hide no fork either.
+func TestAReaderOfTheSourceIsNotBeyondAForkInAStandbyThatWasRestoredTwice(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.createStandby("standby")
+		s.importEntry()
+		for range 2 {
+			s.wait(15 * time.Second)
+			s.restore(nil)
+			s.wait(15 * time.Second)
+			s.importEntry()
+			s.importEntry()
+		}
+		s.operate(func(t *loop.Task, e *engine.Engine) error {
+			if err := e.ConfirmLog(t, engine.Ref{Name: "standby"}); err != nil {
+				return err
+			}
+			_, err := e.Trim(t, engine.Ref{Name: "standby"}, sourceStart+4)
+			return err
+		})
+		s.wait(10 * time.Second)
+		s.expect(s.audit.truth.Chain("standby").First > 0, "the segments are not dropped")
+		s.resumeInStandby(sourceStart+1, 7, api.Error_TRIMMED)
+	})
+}
+
 func (s *scenario) resumeInStandby(p batch.Position, segment uint64, want api.Error_Code) {
 	_, err := ask(s.task, s.n4, time.Minute, func(t *loop.Task, n *node) (any, error) {
 		for _, err := range n.engine.Gateway.Read(t, n.engine.Logs.Get("standby"), gateway.Range{From: &p, After: &segment}) {

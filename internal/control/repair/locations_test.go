@@ -94,6 +94,7 @@ func TestWhatFormat4CannotProveBeforeItsFirstScrubIsNeverServedAndIsSaved(t *tes
 		r.restartAll(func() {}) // No cache has the entries.
 
 		// Entries 40 and 41 are damaged. Those from 42 on are intact, and unproven up to the next batch that the block's directory lists.
+		// It lists one in every 16 KiB, which is five of these entries.
 		const damaged, unproven, proven = 40, 42, 44
 		for p := batch.Position(damaged); p < proven; p++ {
 			served := 0
