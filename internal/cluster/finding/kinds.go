@@ -69,6 +69,9 @@ var (
 	NodeUnchecked = kind("NODE_STARTING", Symptom, Node,
 		"node %[1]s has not yet checked that it still has its copies",
 		"wait for that", storeDown)
+	MemberComparing = kind("NODE_STARTING", Symptom, Node,
+		"the %[2]s on %[1]s is held back until it has compared its log with the others'",
+		"wait for that", storeDown)
 	NodeUnresponsive = kind("NODE_UNRESPONSIVE", Cause, Node,
 		"node %[1]s answers pings but not questions",
 		"see its log, and restart it if that lasts")

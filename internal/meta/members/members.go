@@ -217,6 +217,8 @@ func (h *Host) Problems() []finding.Finding {
 		return finding.MemberHeld.Only(node, member, h.held)
 	case h.held != "" || h.doubt != "":
 		return finding.DiskUnverified.Only(node, member, cmp.Or(h.held, h.doubt))
+	case h.comparing && h.State.Own != 0: // It does not vote yet, so the next node cannot be spared.
+		return finding.MemberComparing.Only(node, member)
 	}
 	return h.checkCalls(muteAfter)
 }
