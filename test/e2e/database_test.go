@@ -181,7 +181,7 @@ func TestNoFenceEndsADatabase(t *testing.T) {
 		require.NoError(t, put())
 	}
 
-	must(log.NewWriter().Append(bounded(t), client.Batch{Fence: 1<<64 - 1}))(t) // An admin meant another log.
+	must(log.NewWriter().Append(bounded(t), client.Batch{Fence: api.StopFence - 1}))(t) // An admin meant another log.
 	for _, put := range running {
 		require.ErrorContains(t, put(), "fence")
 	}
