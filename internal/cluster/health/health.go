@@ -142,6 +142,18 @@ func (t *Table) Alone() bool {
 	return len(t.peers) > 1 && !slices.ContainsFunc(t.peers, func(p *Peer) bool { return p.Up && p != t.self })
 }
 
+// Unmet names the nodes that are in the cluster's use, but are not linked to this one in both directions.
+// A node that is lost, or that no other hears, is not among them.
+func (t *Table) Unmet() (names []string) {
+	for _, p := range t.peers {
+		linked := p.Up && p.Reaches(t.self.Name)
+		if p != t.self && !linked && !p.Lost && len(t.HeardBy(p.Name)) > 0 {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
 // Acquainted reports whether every node has been found to be up or down, which takes a few ticks at most.
 func (t *Table) Acquainted() bool {
 	return !slices.ContainsFunc(t.peers, func(p *Peer) bool { return !p.Up && !p.Down })

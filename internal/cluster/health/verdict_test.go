@@ -96,6 +96,25 @@ func TestEveryNodeLearnsPromptlyOfTheLossOfAnyOther(t *testing.T) {
 	}
 }
 
+func TestOnlyANodeThatTheClusterStillUsesIsUnmet(t *testing.T) {
+	for name, test := range map[string]struct{ cut, unmet []string }{
+		"no fault":                {},
+		"one link":                {[]string{"ab"}, []string{"b"}},
+		"all its links but one":   {[]string{"ab", "ac", "ad"}, []string{"b", "c", "d"}},
+		"a dead node":             {[]string{"ea", "eb", "ec", "ed"}, nil},
+		"a node that is lost":     {[]string{"ea", "eb", "ec"}, nil},
+		"a majority that is dead": {[]string{"ac", "ad", "ae", "bc", "bd", "be"}, nil},
+	} {
+		inCluster(t, func(c *cluster) {
+			c.cut(test.cut...)
+			c.Sleep(time.Second)
+			if unmet := c.nodes["a"].Unmet(); !slices.Equal(unmet, test.unmet) {
+				t.Errorf("with %s, a has not met %v", name, unmet)
+			}
+		})
+	}
+}
+
 func TestATakeoverDoesNotWaitForTheMostPatientReplica(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		c.nodes["b"].Get("a").estimator.observe(30*time.Millisecond, c.Now())

@@ -42,6 +42,8 @@ type Monitor struct {
 	metadata       Metadata
 	pauses, fsyncs *prometheus.HistogramVec
 	probes         singleflight.Group
+	// arrived is set once the node has been linked to all the others that are in use. It belongs to the loop.
+	arrived bool
 }
 
 // Start starts to watch the node behind a server.
@@ -51,6 +53,8 @@ func Start(ctx context.Context, s *grpcapi.Server, metadata Metadata) (*Monitor,
 		s.Engine.Controller.Handovers.OnHandover = func(kind chain.Kind, pause time.Duration) {
 			m.pauses.WithLabelValues(string(kind)).Observe(pause.Seconds())
 		}
+		s.Engine.Peers.OnChange(m.noteArrival)
+		m.noteArrival()
 		activityMethod.Serve(s.Engine.Endpoint, m.serveActivity)
 		count, segment := m.fsyncs.WithLabelValues("count"), m.fsyncs.WithLabelValues("segment")
 		s.Engine.OnFsync = func(took time.Duration) { count.Observe(took.Seconds()) }
@@ -83,13 +87,29 @@ func (m *Monitor) Live() error {
 	return err
 }
 
-// Ready fails if clients would be better off at another node.
+// Ready fails if clients would be better off at another node, or a rolling restart must not yet go on to the next.
+//
+// A node that restarts at a new address is out of each peer's reach until that peer's cache of names expires, and stands in
+// for no other node meanwhile. It waits for its peers only once, so that no later fault of another node makes it unready.
 func (m *Monitor) Ready() error {
-	alone, err := look(m, "ready", func(*loop.Task) bool { return m.server.Engine.Peers.Alone() })
-	if alone {
-		return errors.New("this node reaches no other")
+	whyNot, err := look(m, "ready", func(*loop.Task) string {
+		peers := m.server.Engine.Peers
+		if m.noteArrival(); peers.Alone() {
+			return "this node reaches no other"
+		} else if !m.arrived {
+			return "this node has started, and is not yet linked to " + strings.Join(peers.Unmet(), ", ")
+		}
+		return ""
+	})
+	if whyNot != "" {
+		return errors.New(whyNot)
 	}
 	return err
+}
+
+func (m *Monitor) noteArrival() {
+	peers := m.server.Engine.Peers
+	m.arrived = m.arrived || !peers.Alone() && len(peers.Unmet()) == 0
 }
 
 // Healthy fails if `status` would name a problem, whoever is at fault.
