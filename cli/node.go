@@ -65,7 +65,7 @@ by another node. Every initial member must be up for the first start.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&config.Name, "name", "", "the node's name, unique in the cluster")
+	flags.StringVar(&config.Name, "name", "", "the node's name, unique in the cluster (default the name in its certificate)")
 	flags.StringVar(&config.Dir, "dir", "", "the node's data `directory`")
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:7400", "the `host:port` for clients; the next six ports are used too")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `host:port` at which others reach --listen, if that differs")
@@ -103,7 +103,6 @@ by another node. Every initial member must be up for the first start.`,
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.StringSliceVar(&config.HTTPHosts, "http-hosts", nil, "DNS `names` by which the dashboard and JSON API are reached, besides the advertised one and those in the certificate")
-	must(cmd.MarkFlagRequired("name"))
 	must(cmd.MarkFlagRequired("dir"))
 	refuseZero(flags, "repair-rate", "repair-after", "scrub-every", "archive-delete-after")
 	takeSettings(cmd)

@@ -16,6 +16,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -35,7 +36,7 @@ const (
 
 // Config describes a node.
 type Config struct {
-	// Name is unique in the cluster, and Dir is the node's data directory.
+	// Name is unique in the cluster, and Dir is the node's data directory. The name defaults to that in the certificate.
 	Name, Dir string
 	// Listen is the host and the first of the node's ports. Advertise is the same
 	// as others see it, if that differs.
@@ -95,7 +96,14 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-func (c *Config) settle() error {
+func (c *Config) settle() (err error) {
+	if c.Name == "" && c.Certs == "" {
+		return errors.New("a node needs a --name, or --certs to take it from")
+	} else if c.Name == "" {
+		if c.Name, err = certs.NodeIn(c.Certs); err != nil {
+			return err
+		}
+	}
 	for _, name := range []string{"quorum", "striped", metastore.EtcdProtocol, api.ArchiveProtocol} {
 		if c.Loglets[name] != nil {
 			return fmt.Errorf("a loglet cannot be called %q: that protocol is built in", name)

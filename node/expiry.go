@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -28,7 +29,7 @@ func (r *incarnation) awaitTime() error {
 	return nil
 }
 
-// watchExpiries reports the certificates and access tokens that are about to expire.
+// watchExpiries reports the certificates and access tokens that are about to expire, and certificates that have gone.
 // It looks away from the loop, since that reads files and goes through every token.
 func (r *incarnation) watchExpiries(t *loop.Task) {
 	var found []finding.Finding
@@ -36,7 +37,7 @@ func (r *incarnation) watchExpiries(t *loop.Task) {
 	r.engine.AddFindings(func() []finding.Finding { return found })
 	for ; ; t.Sleep(t.UntilBeat(expiryEvery)) {
 		latest, err := loop.Block(t, time.Minute, func(context.Context) ([]finding.Finding, error) {
-			return append(r.expiries(time.Now(), tokens), r.metadataExpiry(time.Now())...), nil
+			return slices.Concat(r.expiries(time.Now(), tokens), r.metadataExpiry(time.Now()), r.unreadableCertificates()), nil
 		})
 		if err == nil {
 			found = latest
@@ -77,6 +78,13 @@ func (r *incarnation) metadataExpiry(now time.Time) []finding.Finding {
 		return finding.MetadataCertificateExpired.Only(r.config.Name)
 	case first.Sub(now) < certificateNotice:
 		return finding.MetadataCertificateExpires.Only(r.config.Name, stamp(first))
+	}
+	return nil
+}
+
+func (r *incarnation) unreadableCertificates() []finding.Finding {
+	if err := cmp.Or(r.identity.Unreadable(), r.metadataIdentity.Unreadable()); err != nil {
+		return finding.CertificateUnreadable.Only(r.config.Name, err)
 	}
 	return nil
 }

@@ -41,6 +41,9 @@ const (
 	complainEvery = 5 * time.Second
 )
 
+// errForbidden means that another node has refused this one's certificate. A retired machine could say so too, so a node only reports it.
+var errForbidden = errors.New("refuses this node")
+
 // A nodeInfo is what a node tells another that may be looking for its cluster.
 type nodeInfo struct {
 	Node    string `json:"node"`
@@ -136,7 +139,10 @@ func (r *incarnation) fetchNodeInfoWithin(ctx context.Context, address string, t
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 500))
+		if response.StatusCode == http.StatusForbidden {
+			return c, fmt.Errorf("%s %w: %s", address, errForbidden, strings.TrimSpace(string(reason)))
+		}
 		return c, fmt.Errorf("%s answers %s: %s", address, response.Status, strings.TrimSpace(string(reason)))
 	}
 	err = json.NewDecoder(io.LimitReader(response.Body, maxNodeInfoBytes)).Decode(&c)
@@ -215,7 +221,8 @@ func (r *incarnation) findCluster() error {
 		for i, nodeInfo := range nodeInfos {
 			switch {
 			case r.identity != nil && (errors.Is(errs[i], io.EOF) || errors.Is(errs[i], syscall.ECONNRESET)):
-				errs[i] = fmt.Errorf("%s hung up, and its log says why: a restored cluster does so until you run 'switchyard node admit %s' (%w)", seeds[i], c.Name, errs[i])
+				errs[i] = fmt.Errorf("%s hung up, and its log says why (%w)", seeds[i], errs[i])
+			case errors.Is(errs[i], errForbidden):
 			case errs[i] != nil:
 				silent = append(silent, seeds[i])
 			case nodeInfo.Cluster != "":

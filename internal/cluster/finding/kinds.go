@@ -425,6 +425,9 @@ var (
 	MetadataCertificateExpires = kind("CERTIFICATE_EXPIRY", Risk, Node,
 		"a certificate in the --metadata-certs of node %[1]s expires at %[2]s",
 		"renew tls.crt or ca.crt there")
+	CertificateUnreadable = kind("CERTIFICATE_UNREADABLE", Risk, Node,
+		"node %[1]s goes on with the certificates that it read last, and could not restart: %[2]v",
+		"put ca.crt, tls.crt and tls.key back")
 	AuthorityExpired = kind("AUTHORITY_EXPIRY", Cause, Cluster,
 		"the authority behind the certificate of node %[1]s has expired, or is not in its ca.crt",
 		newAuthority)

@@ -3,7 +3,6 @@ package embedded
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -199,13 +198,9 @@ func (m *Member) embedConfig() *embed.Config {
 	if m.config.Existing {
 		c.ClusterState = embed.ClusterStateFlagExisting
 	}
-	if id := m.config.Identity; id != nil {
-		// These hold for any call that etcd makes before [takeOverCalls].
-		trusted, certificate, key := id.Paths()
-		c.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: trusted, CertFile: certificate, KeyFile: key, MinVersion: tls.VersionTLS13}
-		// It is the caller that reads Raft's messages, so whoever answers must be a node. A database on a node's machine is not.
-		c.PeerTLSInfo.AllowedHostnames = []string{certs.NodeHost}
-	}
+	// etcd gets no files, which may have gone since the node read them: [takeOverCalls] makes its
+	// handshakes with the identity. Any call before that fails, since no certificate has this name.
+	c.PeerTLSInfo = transport.TLSInfo{ServerName: "nobody.invalid"}
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(m.stopping, m.config.Logger, m.wedge))
 	tune(c, m.config.Profile)
 	return c

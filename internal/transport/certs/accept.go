@@ -34,6 +34,7 @@ func admitOnlyNodes(c *tls.Config) {
 
 // ForHTTP returns a listener for anyone. It asks for a certificate only if the caller
 // says that it is a node, since a browser would pass the question on to its user.
+// A node that has been retired, or was never admitted, is answered with that reason.
 func (id *Identity) ForHTTP(l net.Listener) net.Listener {
 	return id.listen(l, false, func(c *tls.Config) {
 		c.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -93,7 +94,9 @@ func (l listener) Accept() (net.Conn, error) {
 	if l.forNodes { // The clients' ports count their own.
 		caller = l.id.strangers.add(raw)
 	}
-	return &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, caller, l.config) })}, nil
+	c := &conn{Conn: raw, id: l.id, secured: sync.OnceValues(func() (*tls.Conn, error) { return l.id.accept(raw, caller, l.config) })}
+	c.explains.Store(!l.forNodes)
+	return c, nil
 }
 
 func (l listener) config(whole net.Conn) (net.Conn, *tls.Config, error) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/switchyard-log/switchyard/internal/transport/dial"
 )
@@ -72,6 +73,8 @@ type conn struct {
 	outlet  *outlet // of a connection that this end made
 
 	outsider bool // The other end needs no admission.
+	// explains is set on a connection to the HTTP port until its first use, when a refusal can still be the response.
+	explains atomic.Bool
 	identify sync.Once
 	node     string // at the other end, if it is one
 }

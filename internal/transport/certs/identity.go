@@ -38,7 +38,7 @@ const (
 
 	nodeUnit = "switchyard-node"
 	// NodeHost is a DNS name that every node's certificate has, and no other. It is for
-	// etcd, which can be told to demand a name of the peers that it calls, but not a unit.
+	// programs that can be told to demand a name of the servers that they call, but not a unit.
 	NodeHost = nodeUnit
 
 	// rereadAfter is how old the files in memory may be at a handshake.
@@ -54,6 +54,8 @@ type Identity struct {
 	mu     sync.Mutex
 	files  *files
 	readAt time.Time
+	// unreadable is why the files could not be read at that time.
+	unreadable error
 
 	retirements retirements
 	handshakes  pacer // of clients
@@ -91,6 +93,15 @@ func LoadNode(dir, name, address string, logger *slog.Logger) (*Identity, error)
 		return nil, fmt.Errorf("other nodes would refuse the certificate in %s: %w", dir, err)
 	}
 	return id, nil
+}
+
+// NodeIn names the node whose certificate is in dir.
+func NodeIn(dir string) (string, error) {
+	f, err := readFiles(dir)
+	if err != nil {
+		return "", err
+	}
+	return nodeName(f.pair.Leaf)
 }
 
 func (f *files) checkNode(name, host string) error {
@@ -196,7 +207,7 @@ func (id *Identity) current() *files {
 	}
 	id.readAt = time.Now()
 	f, err := readFiles(id.dir)
-	if err != nil {
+	if id.unreadable = err; err != nil {
 		id.complaints.add("keeping the old certificate", id.dir, err)
 		return id.files
 	}
@@ -207,6 +218,17 @@ func (id *Identity) current() *files {
 		id.files = f // Each connection keeps the files that it began with, so they are replaced only by different ones.
 	}
 	return id.files
+}
+
+// Unreadable says why the files cannot be read now, or is nil. The identity goes on with those that it read last.
+func (id *Identity) Unreadable() error {
+	if id == nil {
+		return nil
+	}
+	id.current()
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	return id.unreadable
 }
 
 // Expires is when the certificate does.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A retired node's name is never used again, but its certificate is good until it expires, wherever the machine has gone.
@@ -73,7 +74,7 @@ func (id *Identity) Standing(node string) (context.Context, error) {
 func (r *retirements) check(node string, outsider bool) error {
 	if names := r.names.Load(); names != nil {
 		if _, found := slices.BinarySearch(*names, node); found {
-			return fmt.Errorf("node %s has been retired, and its certificate with it", node)
+			return fmt.Errorf("node %s has been retired, and its certificate with it: to use its machine again, give that a new name, a certificate for that name and an empty directory", node)
 		}
 	}
 	if admitted := r.admitted.Load(); admitted != nil && !outsider && node != "" && !slices.Contains(*admitted, node) {
@@ -98,13 +99,26 @@ func Holder(connection net.Conn) string {
 
 // checkStanding closes a connection to a node that has been retired, or was never admitted.
 func (c *conn) checkStanding() error {
+	explain := c.explains.Load() && c.explains.Swap(false)
 	if c.id.retirements.names.Load() == nil && c.id.retirements.admitted.Load() == nil {
 		return nil
 	}
 	err := c.id.retirements.check(Holder(c), c.outsider)
 	if err != nil {
 		c.id.complaints.add("closed a connection", c.node, err)
+		if explain {
+			c.forbid(err)
+		}
 		c.Close()
 	}
 	return err
+}
+
+// forbid answers an HTTP request that the server will never see.
+func (c *conn) forbid(why error) {
+	secured, err := c.secured()
+	if err != nil || c.SetWriteDeadline(time.Now().Add(time.Second)) != nil {
+		return
+	}
+	_, _ = fmt.Fprintf(secured, "HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%v", len(why.Error()), why) // It is only advice.
 }
