@@ -827,8 +827,10 @@ type WatchNodeResponse struct {
 	// About how long this node needs for the TLS handshakes that are waiting. A client that has just got its
 	// first connection waits that long before it makes a spare, so that those with no connection go first.
 	HandshakeBacklogMs uint32 `protobuf:"varint,9,opt,name=handshake_backlog_ms,json=handshakeBacklogMs,proto3" json:"handshake_backlog_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The endpoint that this node advertises, by which all lists name it. The client may have reached it by another.
+	Endpoint      string `protobuf:"bytes,10,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchNodeResponse) Reset() {
@@ -922,6 +924,13 @@ func (x *WatchNodeResponse) GetHandshakeBacklogMs() uint32 {
 		return x.HandshakeBacklogMs
 	}
 	return 0
+}
+
+func (x *WatchNodeResponse) GetEndpoint() string {
+	if x != nil {
+		return x.Endpoint
+	}
+	return ""
 }
 
 // An Outcome is the answer to one batch.
@@ -3335,7 +3344,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +
 	"\x05leave\x18\x02 \x01(\bR\x05leave\"&\n" +
 	"\x10WatchNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\x99\x02\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\xb5\x02\n" +
 	"\x11WatchNodeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x14\n" +
@@ -3345,7 +3354,9 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x19\n" +
 	"\bin_touch\x18\a \x01(\bR\ainTouch\x12\x1b\n" +
 	"\tloss_mark\x18\b \x01(\x04R\blossMark\x120\n" +
-	"\x14handshake_backlog_ms\x18\t \x01(\rR\x12handshakeBacklogMs\"Q\n" +
+	"\x14handshake_backlog_ms\x18\t \x01(\rR\x12handshakeBacklogMs\x12\x1a\n" +
+	"\bendpoint\x18\n" +
+	" \x01(\tR\bendpoint\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8d\x03\n" +

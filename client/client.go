@@ -108,7 +108,7 @@ func InOrder() Option {
 
 // Dial returns a client for the cluster that has nodes at the given host:port
 // endpoints, and never uses any others. It does not block: the first call
-// connects.
+// connects. An endpoint need not be spelled as its node advertises it.
 func Dial(endpoints []string, opts ...Option) (*Client, error) {
 	if len(endpoints) == 0 {
 		return nil, api.Errorf(api.Error_INVALID, "no endpoints: give the host:port of at least one node")

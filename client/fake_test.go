@@ -84,8 +84,10 @@ type fakeNode struct {
 	cluster  *fakeCluster
 	endpoint string
 	sameZone []string
-	server   *grpc.Server
-	lines    *direct.Server
+	// advertised, if set, is the node's own spelling of its endpoint.
+	advertised string
+	server     *grpc.Server
+	lines      *direct.Server
 
 	frozen  gate        // nothing is read or written, though TCP connects
 	holding gate        // appends wait, and empty responses go on
@@ -351,7 +353,7 @@ func (n *fakeNode) WatchNode(stream api.Log_WatchNodeServer) error {
 		if node != watched.Load() {
 			return
 		}
-		response := &api.WatchNodeResponse{Node: n.endpoint, InTouch: n.cutOff.Load() == nil, SameZone: n.sameZone}
+		response := &api.WatchNodeResponse{Node: n.endpoint, Endpoint: cmp.Or(n.advertised, n.endpoint), InTouch: n.cutOff.Load() == nil, SameZone: n.sameZone}
 		response.Serving = response.InTouch && !n.lacksALog.Load()
 		f.locked(func() {
 			response.Leave, response.Endpoints, response.SpreadMs = slices.Contains(f.lost, node), f.up, uint32(f.spread.Milliseconds())

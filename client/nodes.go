@@ -55,8 +55,9 @@ type node struct {
 	endpoint string
 	failed   time.Time // when it last did
 	passed   int       // how often [nodes.next] has taken a node that had failed since
-	// The cluster's last word was that it is up, or that it is down or retired. Neither is set if the cluster knows it by another name.
+	// The cluster's last word was that it is up, or that it is down or retired. Neither is set while the client cannot tell which node it is.
 	up, gone bool
+	greeting
 }
 
 func newNodes(endpoints []string, o options) *nodes {
@@ -69,9 +70,15 @@ func newNodes(endpoints []string, o options) *nodes {
 	return ns
 }
 
-// find returns the node at an endpoint, or nil if that is not one of the client's.
+// find returns the node that advertises an endpoint, or nil if that is not known to be one of the client's.
 func (ns *nodes) find(endpoint string) *node {
-	if i := slices.IndexFunc(ns.all, func(n *node) bool { return n.endpoint == endpoint }); i >= 0 {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	return ns.findLocked(endpoint)
+}
+
+func (ns *nodes) findLocked(endpoint string) *node {
+	if i := slices.IndexFunc(ns.all, func(n *node) bool { return n.known() == endpoint }); i >= 0 {
 		return ns.all[i]
 	}
 	return nil
@@ -81,7 +88,7 @@ func (ns *nodes) find(endpoint string) *node {
 func (ns *nodes) usable(endpoint string) *node {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	if n := ns.find(endpoint); n != nil && n.usable() {
+	if n := ns.findLocked(endpoint); n != nil && n.usable() {
 		return n
 	}
 	return nil
@@ -97,7 +104,7 @@ func (n *node) usable() bool { return !n.gone && time.Since(n.failed) >= forgive
 func (ns *nodes) next(among []string) *node {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	candidates := slices.DeleteFunc(slices.Clone(ns.all), func(n *node) bool { return !slices.Contains(among, n.endpoint) })
+	candidates := slices.DeleteFunc(slices.Clone(ns.all), func(n *node) bool { return !slices.Contains(among, n.known()) })
 	if overdue := slices.DeleteFunc(slices.Clone(ns.all), func(n *node) bool { return n.passed < len(ns.all) }); len(overdue) > 0 {
 		candidates = overdue
 	} else if len(candidates) == 0 {
@@ -125,12 +132,18 @@ func (ns *nodes) next(among []string) *node {
 //
 // Suppose that a lost node is back within seconds. It is the first choice of all the clients that it left without a spare, and
 // cannot make their handshakes as fast as the whole cluster can. So for as long as the spread, the other nodes come first.
+//
+// An endpoint in another spelling may lead elsewhere by now, so it comes last if its node is gone, but is not ruled out.
 func (ns *nodes) spareFor(c *conn) *node {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	var justBack, sameZone, sameZoneJustBack *node
+	var justBack, sameZone, sameZoneJustBack, respelled *node
 	for _, n := range ns.all {
-		switch near, back := slices.Contains(c.sameZone, n.endpoint), time.Since(n.failed) < forgiveAfter+ns.spread; {
+		switch near, back := slices.Contains(c.sameZone, n.known()), time.Since(n.failed) < forgiveAfter+ns.spread; {
+		case n.gone && n.respelled() && n != c.node && time.Since(n.failed) >= forgiveAfter:
+			if respelled == nil || n.failed.Before(respelled.failed) {
+				respelled = n
+			}
 		case !n.usable() || n == c.node && (len(ns.all) > 1 || n.up):
 		case near && back:
 			sameZoneJustBack = cmp.Or(sameZoneJustBack, n)
@@ -142,16 +155,18 @@ func (ns *nodes) spareFor(c *conn) *node {
 			return n
 		}
 	}
-	return cmp.Or(justBack, sameZone, sameZoneJustBack)
+	return cmp.Or(justBack, sameZone, sameZoneJustBack, respelled)
 }
 
-// list takes note of which endpoints a node says are up. If none is the client's, it reaches the nodes by other names.
+// list takes note of which endpoints a node says are up. Unless the client spells one of them
+// in the same way, that says nothing of its endpoints at which no node has said who it is.
 func (ns *nodes) list(up []string) {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	if slices.ContainsFunc(ns.all, func(n *node) bool { return slices.Contains(up, n.endpoint) }) {
-		for _, n := range ns.all {
-			n.up = slices.Contains(up, n.endpoint)
+	spelledAlike := slices.ContainsFunc(ns.all, func(n *node) bool { return !n.respelled() && slices.Contains(up, n.endpoint) })
+	for _, n := range ns.all {
+		if spelledAlike || n.respelled() && len(up) > 0 {
+			n.up = slices.Contains(up, n.known())
 			n.gone = !n.up
 		}
 	}

@@ -375,7 +375,7 @@ func (r *router) doesBetter(c *conn, response *api.WatchNodeResponse) bool {
 	case r.suspicion.why == errSilent:
 		return r.state == searching
 	}
-	return response.InTouch && slices.Contains(r.suspicion.among, c.node.endpoint)
+	return response.InTouch && slices.Contains(r.suspicion.among, r.nodes.knownAs(c.node))
 }
 
 // told acts on a response to the spare's watch.
@@ -390,7 +390,7 @@ func (r *router) told(c *conn, response *api.WatchNodeResponse) {
 	switch {
 	case response.Leave:
 		r.move(errLost)
-	case r.state == settled && c.node.endpoint == r.sequencer:
+	case r.state == settled && r.nodes.knownAs(c.node) == r.sequencer:
 		r.move(errMoving)
 	case r.state == settled, r.state == leaving:
 	case !r.doesBetter(c, response) && r.state == asking:

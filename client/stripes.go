@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ var errSwitch = errors.New("the read changes between one stream and stripes")
 // the cluster is in trouble, or any share meets a status such as LOST. So no status can overtake the entries before it.
 type stripedRead struct {
 	*reader
+	// home is the node of the single stream.
+	home *node
 	// conns keeps each server's connections open from one segment to the next.
 	conns   map[string]*conn
 	workers sync.WaitGroup
@@ -29,6 +32,8 @@ type stripedRead struct {
 
 	mu       sync.Mutex
 	schedule *stripe.Schedule[*readResponse]
+	// found is how many of the schedule's servers the client had among its endpoints, when it last looked.
+	found int
 	// room wakes the requests that were full.
 	room sync.Cond
 	// stopped is set once the read must go on by one stream.
@@ -40,13 +45,13 @@ type shareRequest = stripe.Request[*readResponse]
 // readStripes returns nil if the read is over, and otherwise errSwitch.
 func (r *reader) readStripes(ctx context.Context, home *node, advice stripe.Advice) error {
 	nodes := r.log.client.nodes
-	s := &stripedRead{reader: r, conns: map[string]*conn{}, news: make(chan struct{}, 1)}
+	s := &stripedRead{reader: r, home: home, found: nodes.locate(advice.Servers...), conns: map[string]*conn{}, news: make(chan struct{}, 1)}
 	s.room.L = &s.mu
 	zone := ""
 	if nodes.inOrder {
 		zone = advice.Zone
 	}
-	s.schedule = stripe.New[*readResponse](r.next, advice, home.endpoint, zone, func(endpoint string) bool { return nodes.find(endpoint) != nil })
+	s.schedule = stripe.New[*readResponse](r.next, advice, nodes.knownAs(home), zone, func(endpoint string) bool { return nodes.find(endpoint) != nil })
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()
@@ -92,6 +97,10 @@ func (s *stripedRead) advance(ctx context.Context, waited time.Duration) (_ *rea
 	defer s.room.Broadcast()
 	if waited > 0 {
 		s.schedule.Waited(waited)
+		if found := s.log.client.nodes.locate(s.schedule.Servers()...); found != s.found {
+			s.found = found
+			s.schedule.Reconsider()
+		}
 	}
 	for _, request := range s.schedule.Deal() {
 		s.start(ctx, request)
@@ -145,7 +154,7 @@ func (s *stripedRead) start(ctx context.Context, request *shareRequest) {
 func (s *stripedRead) connect(endpoint string) *conn {
 	if s.conns[endpoint] == nil {
 		ns := s.log.client.nodes
-		c := ns.connect(ns.find(endpoint), nil)
+		c := ns.connect(cmp.Or(ns.find(endpoint), s.home), nil) // The endpoint may have turned out to be a load balancer's.
 		// The client's other connections are made one at a time, and one to a frozen server would hold up its writers
 		// and the other servers. The schedule bounds these instead, and leaves a node alone for a while once it has failed.
 		c.direct.Attempt = nil

@@ -47,6 +47,7 @@ func (c *conn) greet(ctx context.Context, watched string) (*api.WatchNodeRespons
 	}
 	c.watch = &watch{stream: stream, node: watched}
 	c.name, c.sameZone = response.Node, response.SameZone
+	c.nodes.introduce(c.node, response)
 	return response, nil
 }
 

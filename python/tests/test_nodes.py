@@ -28,3 +28,24 @@ def test_every_endpoint_has_its_turn_whatever_was_said_of_it(gone: bool, monkeyp
             tried.append(nodes.next(() if gone else silent))
             nodes.blame(tried[-1], "silence")
         assert set(tried[-2 * len(endpoints) :]) == set(endpoints)
+
+
+def test_a_node_is_known_by_who_it_says_it_is(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_nodes, "now", lambda: 0.0)
+    nodes = _nodes.Nodes(["a.svc:1", "b.svc:1", "c.svc:1"], Credentials(None, None, None), None)
+    nodes.introduce("a.svc:1", "a", "a:1")
+    nodes.introduce("b.svc:1", "b", "b:1")
+    assert nodes.next(["b:1"]) == "b.svc:1"
+    nodes.note_up(["a:1", "c:1"])
+    assert nodes.gone == {"b.svc:1"}
+    assert nodes.spare_for("a.svc:1", []) == "c.svc:1"
+    nodes.blame("c.svc:1", "silence")
+    assert nodes.spare_for("a.svc:1", []) == "b.svc:1"
+
+
+def test_an_endpoint_at_which_several_nodes_answer_stands_for_none() -> None:
+    nodes = _nodes.Nodes(["east:1", "west:1"], Credentials(None, None, None), None)
+    for name in "aba":
+        nodes.introduce("east:1", name, f"{name}:1")
+    nodes.note_up(["c:1"])
+    assert not nodes.gone

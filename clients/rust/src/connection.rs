@@ -276,6 +276,7 @@ impl Watch {
         let nodes = connection.channel.nodes.clone();
         let mut watch = Self { question, questions, answers, nodes, said: Default::default() };
         watch.listen().await?;
+        watch.nodes.introduce(connection.node, &watch.said);
         Ok(watch)
     }
 

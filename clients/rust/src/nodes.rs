@@ -9,10 +9,13 @@ use hyper::http::uri::Authority;
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
-use crate::{Error, credentials::AccessToken};
+use crate::{Error, api::WatchNodeResponse, credentials::AccessToken};
 
 /// How long a node that has failed is not connected to by choice.
 const FORGIVE_AFTER: Duration = Duration::from_secs(2);
+
+/// How long the endpoints are left alone once they have been asked who they are.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 pub(crate) struct Nodes {
     /// In the client's own order. A node is known by its index here.
@@ -29,6 +32,8 @@ const KEPT_FAILURES: usize = 3;
 struct Known {
     records: Vec<Record>,
     spread: Duration,
+    /// When the endpoints were last asked who they are.
+    asked: Option<Instant>,
     /// The latest of each of the last few nodes that have failed, newest first.
     failures: Vec<(Authority, Instant, String)>,
 }
@@ -40,6 +45,34 @@ struct Record {
     gone: bool,
     /// How often a node that had failed later was tried instead.
     passed: usize,
+    greeting: Greeting,
+}
+
+/// The cluster names its nodes by the endpoints that they advertise, which a client may spell in another way.
+#[derive(Clone, Default, PartialEq)]
+enum Greeting {
+    #[default]
+    Unheard,
+    From {
+        name: String,
+        advertised: String,
+    },
+    /// Different nodes have answered, as behind a load balancer, so the endpoint stands for none.
+    Several,
+}
+
+impl Record {
+    /// The endpoint by which the cluster knows the node, as far as the client can tell.
+    fn known<'a>(&'a self, endpoint: &'a Authority) -> &'a str {
+        match &self.greeting {
+            Greeting::From { advertised, .. } => advertised,
+            _ => endpoint.as_str(),
+        }
+    }
+
+    fn is_among(&self, endpoint: &Authority, endpoints: &[String]) -> bool {
+        endpoints.iter().any(|other| other.eq_ignore_ascii_case(self.known(endpoint)))
+    }
 }
 
 impl Nodes {
@@ -48,15 +81,57 @@ impl Nodes {
         Self { endpoints, tls, token, known: Mutex::new(known) }
     }
 
-    /// The same nodes, with these first and with nothing known of them. There are none if the first is not the client's.
+    /// The same nodes, with these first and with nothing known but who they are. There are none if the first is not the client's.
     pub fn beginning_with(&self, first: &[String]) -> Option<Self> {
-        let mut endpoints = self.endpoints.clone();
-        endpoints.sort_by_key(|endpoint| first.iter().position(|wanted| endpoint == wanted).unwrap_or(usize::MAX));
-        (endpoints[0] == first[0]).then(|| Self::new(endpoints, self.tls.clone(), self.token.clone()))
+        let place = |node| (0..first.len()).find(|&i| self.is_among(node, &first[i..=i])).unwrap_or(usize::MAX);
+        let mut order: Vec<_> = (0..self.endpoints.len()).map(|node| (place(node), node)).collect();
+        order.sort_unstable();
+        if order[0].0 != 0 {
+            return None;
+        }
+        let records = &self.known.lock().unwrap().records;
+        let who = |node: usize| Record { greeting: records[node].greeting.clone(), ..Default::default() };
+        let (endpoints, records) = order.iter().map(|&(_, node)| (self.endpoints[node].clone(), who(node))).unzip();
+        let known = Mutex::new(Known { records, ..Default::default() });
+        Some(Self { endpoints, tls: self.tls.clone(), token: self.token.clone(), known })
     }
 
     pub fn is_among(&self, node: usize, endpoints: &[String]) -> bool {
-        endpoints.iter().any(|endpoint| self.endpoints[node] == *endpoint)
+        self.known.lock().unwrap().records[node].is_among(&self.endpoints[node], endpoints)
+    }
+
+    /// Notes who has answered at an endpoint. A client's only endpoint may well be a load balancer.
+    ///
+    /// A node may move, and another may take its place. Only a change of both shows that the endpoint leads to several.
+    pub fn introduce(&self, node: usize, said: &WatchNodeResponse) {
+        if self.endpoints.len() == 1 || said.endpoint.is_empty() {
+            return;
+        }
+        let record = &mut self.known.lock().unwrap().records[node];
+        let greeting = match &record.greeting {
+            Greeting::Several => return,
+            Greeting::From { name, advertised } if *name != said.node && *advertised != said.endpoint => {
+                Greeting::Several
+            }
+            _ => Greeting::From { name: said.node.clone(), advertised: said.endpoint.clone() },
+        };
+        record.gone &= record.greeting == greeting; // Or else that was said of another.
+        record.greeting = greeting;
+    }
+
+    /// The nodes to greet in order to learn who they are. There are none if they have just been asked.
+    pub fn to_ask(&self) -> Vec<usize> {
+        let known = &mut *self.known.lock().unwrap();
+        if self.endpoints.len() == 1 || known.asked.is_some_and(|at| at.elapsed() < ASK_AGAIN_AFTER) {
+            return Vec::new();
+        }
+        known.asked = Some(Instant::now());
+        let unsure = |&node: &usize| match known.records[node].greeting {
+            Greeting::Unheard => true,
+            Greeting::From { .. } => known.records[node].gone, // It may only have moved.
+            Greeting::Several => false,
+        };
+        (0..self.endpoints.len()).filter(unsure).collect()
     }
 
     /// The node that failed longest ago, among the given endpoints if the client has any of those.
@@ -67,8 +142,9 @@ impl Nodes {
         let records = &mut self.known.lock().unwrap().records;
         let lately = Instant::now().checked_sub(FORGIVE_AFTER);
         let rank = |&node: &usize| {
-            let Record { failed, gone, passed } = records[node];
-            (passed < records.len(), !self.is_among(node, among), failed.max(lately.filter(|_| gone)), failed)
+            let Record { failed, gone, passed, .. } = records[node];
+            let named = records[node].is_among(&self.endpoints[node], among);
+            (passed < records.len(), !named, failed.max(lately.filter(|_| gone)), failed)
         };
         let chosen = (0..records.len()).min_by_key(rank).expect("a client has an endpoint");
         let failed = records[chosen].failed;
@@ -84,18 +160,22 @@ impl Nodes {
     /// An only endpoint that the cluster does not know may be a load balancer, which may lead to another node.
     pub fn spare_for(&self, active: usize, up: &[String], same_zone: &[String]) -> Option<usize> {
         let records = &self.known.lock().unwrap().records;
-        let balanced = records.len() == 1 && !self.is_among(active, up);
+        let is_among = |node: usize, endpoints| records[node].is_among(&self.endpoints[node], endpoints);
+        let balanced = records.len() == 1 && !is_among(active, up);
         (0..records.len())
             .filter(|&node| node != active || balanced)
             .filter(|&node| records[node].failed.is_none_or(|failed| failed.elapsed() >= FORGIVE_AFTER))
-            .min_by_key(|&node| (records[node].gone, records[node].failed, self.is_among(node, same_zone)))
+            .min_by_key(|&node| (records[node].gone, records[node].failed, is_among(node, same_zone)))
     }
 
-    /// If none of the endpoints that are up is the client's, it reaches the nodes by other names and learns nothing.
+    /// Unless the client spells one of them alike, this says nothing of the nodes that it has not greeted.
     pub fn note_up(&self, up: &[String]) {
-        if (0..self.endpoints.len()).any(|node| self.is_among(node, up)) {
-            for (node, record) in self.known.lock().unwrap().records.iter_mut().enumerate() {
-                record.gone = !self.is_among(node, up);
+        let records = &mut self.known.lock().unwrap().records;
+        let respelled = |record: &Record, endpoint: &Authority| *endpoint != record.known(endpoint);
+        let alike = records.iter().zip(&self.endpoints).any(|(r, at)| !respelled(r, at) && r.is_among(at, up));
+        for (record, endpoint) in records.iter_mut().zip(&self.endpoints) {
+            if alike || respelled(record, endpoint) && !up.is_empty() {
+                record.gone = !record.is_among(endpoint, up);
             }
         }
     }
@@ -131,5 +211,43 @@ impl Nodes {
 
     pub fn random_spread(&self) -> Duration {
         self.spread().mul_f64(fastrand::f64())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn nodes() -> Nodes {
+        Nodes::new(["a.svc:1", "b.svc:1", "c.svc:1"].map(Authority::from_static).into(), None, None)
+    }
+
+    fn from(name: &str) -> WatchNodeResponse {
+        WatchNodeResponse { node: name.into(), endpoint: format!("{name}:1"), ..Default::default() }
+    }
+
+    #[test]
+    fn a_node_is_known_by_who_it_says_it_is() {
+        let (nodes, b) = (nodes(), ["b:1".to_owned()]);
+        nodes.introduce(0, &from("a"));
+        assert!(nodes.beginning_with(&b).is_none());
+        assert_eq!(nodes.to_ask(), [1, 2]);
+        assert!(nodes.to_ask().is_empty());
+
+        nodes.introduce(1, &from("b"));
+        assert_eq!(nodes.next(&b), 1);
+        let reordered = nodes.beginning_with(&b).unwrap();
+        assert!(reordered.endpoints[0] == "b.svc:1" && reordered.is_among(0, &b));
+        nodes.note_up(&["a:1".into(), "c:1".into()]);
+        assert_eq!(nodes.spare_for(0, &[], &[]), Some(2));
+    }
+
+    #[test]
+    fn an_endpoint_at_which_several_nodes_answer_stands_for_none() {
+        let nodes = nodes();
+        for name in ["a", "b", "a"] {
+            nodes.introduce(0, &from(name));
+        }
+        assert!(!nodes.is_among(0, &["a:1".into(), "b:1".into()]));
     }
 }

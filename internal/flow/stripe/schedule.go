@@ -113,6 +113,12 @@ func (s *Schedule[T]) Advise(r *Request[T], advice Advice) {
 	}
 }
 
+// Servers returns those of the latest advice.
+func (s *Schedule[T]) Servers() []string { return s.advice.Servers }
+
+// Reconsider says that other servers have become usable. The next deal gives them their slots.
+func (s *Schedule[T]) Reconsider() { s.stale, s.reviewed = true, s.now-reviewEvery }
+
 // misfits reports whether the stripes are far from some length. Estimates differ a little from node to node.
 func (s *Schedule[T]) misfits(batches uint64) bool {
 	return batches >= 4*s.batches || s.batches >= 4*batches || batches == 1 && s.batches > 1

@@ -30,6 +30,8 @@ type routing struct {
 	serving bool // whether there is no log that clients should leave for
 	// lost names the nodes whose clients should leave them, and sameZone has the endpoints in this node's zone.
 	lost, sameZone []string
+	// endpoint is this node's own.
+	endpoint string
 }
 
 // publishRoutes keeps the routing up to date.
@@ -49,6 +51,8 @@ func (s *Server) publishRoutes(t *loop.Task) {
 			r.serving = r.serving && len(nodes) == 0
 		}
 		r.lost, r.sameZone = routes.Lost, s.endpoints(slices.DeleteFunc(routes.Up, s.inAnotherZone))
+		own, _ := s.Engine.Store.Node(s.Engine.Name)
+		r.endpoint = own.Address
 		s.publish(r)
 		if routes.Settled {
 			changed.WaitFor(t, t.UntilBeat(api.Keepalive))

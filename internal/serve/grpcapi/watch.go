@@ -281,7 +281,7 @@ func (s *Server) news(node string) *api.WatchNodeResponse {
 	}
 	if r := s.routing.Load(); r != nil {
 		response.Leave = response.Serving && slices.Contains(r.lost, node)
-		response.Endpoints, response.SameZone = r.stay.Endpoints, r.sameZone
+		response.Endpoint, response.Endpoints, response.SameZone = r.endpoint, r.stay.Endpoints, r.sameZone
 	}
 	return response
 }

@@ -31,6 +31,8 @@ class Nodes:
         self.tasks: set[asyncio.Task[None]] = set()  # Each ends when its connection is closed.
         self.gone: set[str] = set()  # those that the cluster last said were down or retired
         self._named = False  # whether the cluster knows its nodes by the client's endpoints
+        # The name and the advertised endpoint of the node that has answered at each, or None if several have.
+        self._greetings: dict[str, tuple[str, str] | None] = {}
         self._failed = dict.fromkeys(endpoints, -math.inf)  # when each last did
         self._passed = dict.fromkeys(endpoints, 0)  # how often `next` has taken a node that had failed since
         self._failures: list[tuple[str, float, str]] = []  # where, when and why, newest first, for error messages
@@ -46,6 +48,22 @@ class Nodes:
         elif self._loop is not loop:
             raise errors.Invalid("this client belongs to another event loop: make one for each, as in each asyncio.run")
 
+    def known(self, endpoint: str) -> str:
+        """The endpoint by which the cluster knows the node at one of the client's, as far as the client can tell."""
+        greeting = self._greetings.get(endpoint)
+        return greeting[1] if greeting else endpoint
+
+    def introduce(self, endpoint: str, name: str, advertised: str) -> None:
+        """Notes who has answered at an endpoint. A client's only endpoint may well be a load balancer.
+
+        A node may move, and another may take its place. Only a change of both shows that the endpoint leads to several.
+        """
+        earlier, before = self._greetings.get(endpoint, (name, advertised)), self.known(endpoint)
+        if len(self.endpoints) > 1 and advertised and earlier:
+            self._greetings[endpoint] = (name, advertised) if name == earlier[0] or advertised == earlier[1] else None
+            if self.known(endpoint) != before:
+                self.gone.discard(endpoint)  # That was said of another.
+
     def next(self, among: Sequence[str] = ()) -> str:
         """The node to try when the client needs one, among the given endpoints if it has any of those.
 
@@ -56,7 +74,7 @@ class Nodes:
         """
         lately = now() - FORGIVE_AFTER
         overdue = [endpoint for endpoint in self.endpoints if self._passed[endpoint] >= len(self.endpoints)]
-        candidates = overdue or [endpoint for endpoint in self.endpoints if endpoint in among] or self.endpoints
+        candidates = overdue or [e for e in self.endpoints if self.known(e) in among] or self.endpoints
         failed = self._failed
         chosen = min(candidates, key=lambda e: (max(failed[e], lately if e in self.gone else -math.inf), failed[e]))
         self._passed[chosen] = 0
@@ -68,21 +86,25 @@ class Nodes:
         """The node at which to keep a spare. It is in another zone if it can be.
 
         A client's only endpoint may be a load balancer, which would take a second connection to another node.
+        An endpoint in another spelling may lead elsewhere by now, so it comes last if its node is gone.
         """
         balanced = len(self.endpoints) == 1 and not self._named
         usable = (
             endpoint
             for endpoint in self.endpoints
-            if endpoint not in self.gone
+            if (endpoint not in self.gone or self.known(endpoint) != endpoint)
             and now() - self._failed[endpoint] >= FORGIVE_AFTER
             and (endpoint != active or balanced)
         )
-        return min(usable, key=lambda endpoint: endpoint in same_zone, default=None)
+        return min(usable, key=lambda e: (e in self.gone, self.known(e) in same_zone), default=None)
 
     def note_up(self, endpoints: Sequence[str]) -> None:
-        """If none of the endpoints that are up is the client's, it reaches the nodes by other names."""
-        if set(endpoints) & set(self.endpoints):
-            self.gone, self._named = set(self.endpoints) - set(endpoints), True
+        """Unless the client spells one of them alike, this says nothing of the nodes that it has not greeted."""
+        if any(e in endpoints and self.known(e) == e for e in self.endpoints):
+            self.gone, self._named = {e for e in self.endpoints if self.known(e) not in endpoints}, True
+        elif endpoints:
+            respelled = {e for e in self.endpoints if self.known(e) != e}
+            self.gone = (self.gone - respelled) | {e for e in respelled if self.known(e) not in endpoints}
 
     def blame(self, endpoint: str, why: object) -> None:
         """Has the whole client try the other nodes before this one."""

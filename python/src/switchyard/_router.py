@@ -258,6 +258,8 @@ class Router:
         try:
             overdue = functools.partial(self._pass_over, connection) if may_pass else None
             response = await self.nodes.attempt(pause, limit, connection.greet, overdue)
+            if response is not None:
+                self.nodes.introduce(connection.endpoint, response.node, response.endpoint)
             self._attempted(connection, response)
             while response is not None and not connection.left.done():
                 response = await connection.listen()
@@ -315,7 +317,7 @@ class Router:
             return response.serving
         if self._suspicion.why == SILENT:
             return self._state is State.SEARCHING
-        return response.in_touch and connection.endpoint in self._suspicion.among
+        return response.in_touch and self.nodes.known(connection.endpoint) in self._suspicion.among
 
     def _attempt_failed(self, why: object) -> None:
         assert self._candidate is not None

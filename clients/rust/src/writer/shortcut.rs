@@ -7,7 +7,12 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Result, api, connection::Connection, router::Router};
+use crate::{
+    Result, api,
+    connection::{Connection, Watch},
+    nodes::Nodes,
+    router::Router,
+};
 
 /// A writer is heavy if it has so much waiting, or answered within the window.
 const HEAVY_BYTES: usize = 4 << 20;
@@ -54,9 +59,10 @@ impl Shortcut {
         self.window.get_or_insert_with(|| (Instant::now(), 0)).1 += before - after + RESPONSE_WEIGHT;
         let full = self.window.take_if(|(_, weight)| *weight >= HEAVY_BYTES);
         if (after >= HEAVY_BYTES || full.is_some_and(|(began, _)| began.elapsed() < HEAVY_WINDOW))
-            && *connection.endpoint() != self.wanted[0]
+            && !self.wanted[0].is_empty()
+            && !connection.channel.nodes.is_among(connection.node, &self.wanted[..1])
             && self.last_attempt.is_none_or(|last| last.elapsed() > ATTEMPT)
-            && let Some(nodes) = connection.channel.nodes.beginning_with(&self.wanted)
+            && let Some(nodes) = locate(&connection.channel.nodes, &self.wanted)
         {
             let (arrive, next) = oneshot::channel();
             (self.next, self.last_attempt) = (Some(next), Some(Instant::now()));
@@ -69,4 +75,20 @@ impl Shortcut {
         }
         self.next.as_ref().is_some_and(|next| !next.is_empty())
     }
+}
+
+/// Returns the nodes with the wanted ones first. If the client may spell the first in another way, it asks who they are, for the next time.
+fn locate(nodes: &Arc<Nodes>, wanted: &[String]) -> Option<Nodes> {
+    let found = nodes.beginning_with(wanted);
+    if found.is_none() {
+        for node in nodes.to_ask() {
+            let nodes = nodes.clone();
+            tokio::spawn(timeout(ATTEMPT, async move {
+                if let Ok(connection) = Connection::open(&nodes, node).await {
+                    let _ = Watch::begin(&connection, "").await; // A node that fails stays unknown.
+                }
+            }));
+        }
+    }
+    found
 }

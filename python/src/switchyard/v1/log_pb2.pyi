@@ -386,6 +386,7 @@ class WatchNodeResponse(_message.Message):
     IN_TOUCH_FIELD_NUMBER: _builtins.int
     LOSS_MARK_FIELD_NUMBER: _builtins.int
     HANDSHAKE_BACKLOG_MS_FIELD_NUMBER: _builtins.int
+    ENDPOINT_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     """The name of this node."""
     serving: _builtins.bool
@@ -408,6 +409,8 @@ class WatchNodeResponse(_message.Message):
     """About how long this node needs for the TLS handshakes that are waiting. A client that has just got its
     first connection waits that long before it makes a spare, so that those with no connection go first.
     """
+    endpoint: _builtins.str
+    """The endpoint that this node advertises, by which all lists name it. The client may have reached it by another."""
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The nodes that are up, and those of them that share this node's zone."""
@@ -426,10 +429,11 @@ class WatchNodeResponse(_message.Message):
         in_touch: _builtins.bool = ...,
         loss_mark: _builtins.int = ...,
         handshake_backlog_ms: _builtins.int = ...,
+        endpoint: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "handshake_backlog_ms", b"handshake_backlog_ms", "in_touch", b"in_touch", "leave", b"leave", "loss_mark", b"loss_mark", "node", b"node", "same_zone", b"same_zone", "serving", b"serving", "spread_ms", b"spread_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoint", b"endpoint", "endpoints", b"endpoints", "handshake_backlog_ms", b"handshake_backlog_ms", "in_touch", b"in_touch", "leave", b"leave", "loss_mark", b"loss_mark", "node", b"node", "same_zone", b"same_zone", "serving", b"serving", "spread_ms", b"spread_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
