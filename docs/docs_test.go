@@ -84,8 +84,11 @@ func TestManifestsUseRealFlags(t *testing.T) {
 
 func TestEachPodMountsOnlyItsOwnKey(t *testing.T) {
 	mounts := regexp.MustCompile(`\{name: certs, mountPath: .*`).FindAllString(read(t, "../deploy/kubernetes/switchyard.yaml"), -1)
-	require.Len(t, mounts, 1)
-	assert.Contains(t, mounts[0], "subPathExpr: $(POD),")
+	// They are single files, since a mounted directory is emptied when the secret changes.
+	require.Len(t, mounts, 3)
+	assert.Contains(t, mounts[0], "/ca.crt, subPath: ca.crt,")
+	assert.Contains(t, mounts[1], "/tls.crt, subPathExpr: $(POD).crt,")
+	assert.Contains(t, mounts[2], "/tls.key, subPathExpr: $(POD).key,")
 }
 
 func TestLinksLeadSomewhere(t *testing.T) {

@@ -332,6 +332,10 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [An upgraded log keeps the fast commit rule](bugs/upgraded-log-keeps-fast.md) | Found in a review, a loss | Fixed |
 | [The Go client keeps a writer for every log](bugs/idle-logs-keep-writers.md) | Found in a review, a leak | Fixed |
 | [Brackets in a data directory's name stop a restart](bugs/path-taken-for-pattern.md) | Found in a review, an outage | Fixed |
+| [A rollout outruns the caches of names](bugs/rollout-outruns-name-caches.md) | Found in a review, a stall | Fixed |
+| [An updated secret keeps etcd members from starting](bugs/secret-update-empties-certs.md) | Found in a review, a stall | Fixed |
+| [A StatefulSet that has shrunk cannot grow again](bugs/retired-pod-never-returns.md) | Found in a review, a stall | Fixed |
+| [Another spelling of the endpoints turns stripes off](bugs/endpoints-spelled-differently.md) | Found in a review, a slowdown | Fixed |
 | [A token's file from Windows looks like an outage](bugs/token-file-from-windows.md) | Found in a review, a misleading error | Fixed |
 | [A log on `etcd` crawls after a member joins](bugs/etcd-throttled-after-new-member.md) | Found under load, a stall | Fixed |
 | [Followers lag while the sequencer is cut from the stripe servers](bugs/stripe-server-cut-from-sequencer.md) | Found under load, a stall | Fixed |

@@ -57,8 +57,8 @@ spec:
         - name: node
           image: switchyard
           args:
+            # A node takes its name from its certificate. A pod's name comes back, and a retired node's must not.
             - node
-            - --name=$(POD)
             - --dir=/var/lib/switchyard/data
             - --certs=/etc/switchyard/certs
             - --listen=0.0.0.0:7400
@@ -85,6 +85,8 @@ spec:
             timeoutSeconds: 5
           readinessProbe:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            # The probe waits until the other nodes reach the pod's new address. This waits for the clients' caches of names too.
+            initialDelaySeconds: 30
             periodSeconds: 2
             timeoutSeconds: 5
           resources:
@@ -99,28 +101,15 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/switchyard}
             # Each pod sees only its own key, so that retiring a node shuts out whoever has read that. A renewal takes a restart.
-            - {name: certs, mountPath: /etc/switchyard/certs, subPathExpr: $(POD), readOnly: true}
+            # The files are mounted one by one, since a mounted directory is emptied when the secret changes.
+            - {name: certs, mountPath: /etc/switchyard/certs/ca.crt, subPath: ca.crt, readOnly: true}
+            - {name: certs, mountPath: /etc/switchyard/certs/tls.crt, subPathExpr: $(POD).crt, readOnly: true}
+            - {name: certs, mountPath: /etc/switchyard/certs/tls.key, subPathExpr: $(POD).key, readOnly: true}
       volumes:
         - name: certs
           secret:
             secretName: switchyard-certs
             defaultMode: 0440
-            items:
-              - {key: ca.crt, path: switchyard-0/ca.crt}
-              - {key: switchyard-0.crt, path: switchyard-0/tls.crt}
-              - {key: switchyard-0.key, path: switchyard-0/tls.key}
-              - {key: ca.crt, path: switchyard-1/ca.crt}
-              - {key: switchyard-1.crt, path: switchyard-1/tls.crt}
-              - {key: switchyard-1.key, path: switchyard-1/tls.key}
-              - {key: ca.crt, path: switchyard-2/ca.crt}
-              - {key: switchyard-2.crt, path: switchyard-2/tls.crt}
-              - {key: switchyard-2.key, path: switchyard-2/tls.key}
-              - {key: ca.crt, path: switchyard-3/ca.crt}
-              - {key: switchyard-3.crt, path: switchyard-3/tls.crt}
-              - {key: switchyard-3.key, path: switchyard-3/tls.key}
-              - {key: ca.crt, path: switchyard-4/ca.crt}
-              - {key: switchyard-4.crt, path: switchyard-4/tls.crt}
-              - {key: switchyard-4.key, path: switchyard-4/tls.key}
   volumeClaimTemplates:
     - metadata:
         name: data
