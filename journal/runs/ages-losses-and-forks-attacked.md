@@ -8,6 +8,7 @@ It used real processes on four cores of an overloaded machine, recorded each app
 | Find | Cause | Now |
 |---|---|---|
 | On `etcd`, with two nodes of four gone, the dry run of `accept-loss` took 23 to 28 s, and `--yes` gave up after its 30 s | Without a majority only a timeout ended a read beyond the last batch, and the command makes about ten. The client also [cut each attempt short](../bugs/lengthy-change-never-ends.md) | Repair's reads end once the remaining members have answered. The dry run takes 2.3 s |
+| Once it was quick, the command was refused within 10 s of a member's start, and its test failed. The test had passed only by being slow | A member that had lost its leader was taken to be waiting for its first election | That wait ends with the member's first leader |
 | A read on `etcd` that spanned a missing key gave the later batches under the wrong offsets, so the hole was not found | It counted the keys of a page, and did not look at them | A page ends at its first hole |
 | A standby that had been restored several times answered `FORKED` to 9 of 10 honest readers that were trimmed past | A branch that had not begun was dropped | It is kept |
 | From a log's third restore on, an unmarked fork was doubted at the wrong positions, so either answer could be wrong | The list of restores is not in order | The branches keep the order |

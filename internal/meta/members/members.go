@@ -115,7 +115,7 @@ type Host struct {
 	scrubber  scrubber
 	// held says why a member that has a membership here is not running.
 	held string
-	// unvouched is what held last was for want of a vouch, and startedAt is when the member last started.
+	// unvouched is what held last was for want of a vouch, and startedAt is when the member last started, until it has had a leader.
 	unvouched string
 	startedAt time.Time
 	// synced has the index that the member's log has reached, by membership. It is replaced, never modified.
@@ -276,6 +276,9 @@ func (h *Host) diskFailed() bool { return h.Peers.Get(h.Witness.Name).DiskState 
 func (h *Host) follow(t *loop.Task) {
 	var read time.Time
 	for ; ; t.Sleep(t.UntilBeat(reviewEvery)) {
+		if h.member != nil && h.member.Leader() != "" {
+			h.startedAt = time.Time{} // If it loses that leader, it is no longer waiting for its first election.
+		}
 		if h.lost || t.Since(read) > rereadEvery || h.contradicted() {
 			_, err := h.read(t)
 			h.lost, read = err != nil, t.Now()
