@@ -62,6 +62,7 @@ func (s session) kill() {
 func (s session) abort(log io.Writer) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
+	s.signal(syscall.SIGSTOP) // so that all the stacks are of one moment
 	for _, p := range s.members() {
 		words, _ := p.CmdLine()
 		fmt.Fprintf(log, "\nStill running as process %d: %s\n", p.PID, strings.Join(words, " "))
@@ -70,6 +71,7 @@ func (s session) abort(log io.Writer) {
 		_ = stacks.Run()
 	}
 	s.signal(syscall.SIGABRT)
+	s.signal(syscall.SIGCONT)
 	time.Sleep(2 * time.Second)
 }
 
