@@ -18,7 +18,7 @@ func runOne(t *testing.T, j *job, hungAfter time.Duration) (result, string) {
 	r, err := newRunner(t.TempDir(), hungAfter, true)
 	require.NoError(t, err)
 	defer r.close()
-	j.name, j.class, j.dir = "a job", ordinary, "."
+	j.name, j.tiers, j.class, j.dir = "a job", full, ordinary, "."
 	res := r.run(t.Context(), j)
 	output, err := os.ReadFile(res.log)
 	require.NoError(t, err)
