@@ -2,7 +2,9 @@ package direct
 
 import (
 	"context"
+	"errors"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -20,6 +22,9 @@ func vanish(t *testing.T, conn net.Conn) {
 		nothing := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &nothing)
 	}))
+	if errors.Is(err, unix.EPERM) && os.Getuid() != 0 {
+		t.Skip("on this kernel only root may filter a TCP socket")
+	}
 	require.NoError(t, err)
 }
 
