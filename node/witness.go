@@ -38,6 +38,7 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 		Moved:       r.hasMoved(),
 		Address:     r.config.Advertise,
 		Moves:       self.Moves,
+		Addresses:   func() map[string]string { return r.dataDir.get().Nodes },
 		ByHand:      r.vouchedBefore,
 		Away:        r.engine.Away,
 		Informed:    r.engine.Store.Loaded,
@@ -149,4 +150,12 @@ func (r *incarnation) latestBoot(node string, disk uint64) uint64 {
 		return 0
 	}
 	return r.witness.LatestBoot(node, disk)
+}
+
+// machines may be asked as early as [incarnation.latestBoot].
+func (r *incarnation) machines() (own uint32, relied []uint32) {
+	if r.witness == nil {
+		return 0, nil
+	}
+	return r.witness.Machines()
 }

@@ -169,3 +169,62 @@ func TestCopiesThatHaveRegisteredSealNothingWithoutAnOperator(t *testing.T) {
 	must(outside.Append(bounded(t), []byte("third")))(t)
 	require.Equal(t, []string{"first", "second"}, readAll(t, outside)[:2])
 }
+
+// Two sites are cut apart, and each starts a machine of the other on a copy of its disk.
+// The smaller site then has three nodes too, among them most of the log's replicas.
+func TestACopyOfAWitnessLetsNoOldMachineServe(t *testing.T) {
+	t.Parallel()
+	c := startCuttable(t, 5, "--repair-after", "1h")
+	c.createLog(t, "orders", on("n1", "n3", "n2"), "first")
+	c.awaitAllHealthy(t)
+	n1, n2, n3, n4 := c.Node("n1"), c.Node("n2"), c.Node("n3"), c.Node("n4")
+	freeze(t, n3)
+	freeze(t, n4)
+	twin3, twin4 := c.twinOf(t, n3), c.twinOf(t, n4)
+	findThrough(twin4, advertised(n1))
+	c.separate([]*localcluster.Process{n1, n3, twin4}, n2, n4, c.Node("n5"), twin3)
+	require.NoError(t, n3.Signal(syscall.SIGCONT))
+	require.NoError(t, n4.Signal(syscall.SIGCONT))
+	c.revive(t, twin3)
+	c.revive(t, twin4)
+	requireAppend(t, at(t, n2).Log("orders"), "second", 1)
+
+	for _, p := range []*localcluster.Process{n1, n3} {
+		awaitComplaint(t, p, "address="+advertised(twin4))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), undecided)
+	defer cancel()
+	_, err := at(t, n1).Log("orders").Tail(ctx)
+	require.Error(t, err)
+	ctx, cancel = context.WithTimeout(t.Context(), undecided)
+	defer cancel()
+	_, err = at(t, n1).Log("orders").Append(ctx, []byte("forked"))
+	require.Error(t, err)
+}
+
+// n1 comes back to find only one of its witnesses where it was.
+func TestANodeThatHasMissedThreeMovesServesAgain(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 5, NodeArgs: []string{"--repair-after", "1h"}})
+	c.createLog(t, "orders", on("n1", "n2", "n3"), "first")
+	c.awaitAllHealthy(t)
+	n1, n2 := c.Node("n1"), c.Node("n2")
+	freeze(t, n1)
+	requireAppend(t, at(t, n2).Log("orders"), "second", 1)
+	for _, p := range c.Nodes()[2:] {
+		p.Kill()
+		p.MoveTo(localtest.Ports(t))
+		findThrough(p, n2.Endpoint)
+		require.NoError(t, p.Start())
+		require.NoError(t, p.WaitReady(bounded(t)))
+		awaitVote(t, p)
+	}
+	require.NoError(t, n1.Signal(syscall.SIGCONT))
+	c.client = dial(t, c.Endpoints())
+	c.awaitAllHealthy(t)
+
+	c.Node("n2").Kill()
+	alone := at(t, n1)
+	require.NoError(t, alone.CreateLog(bounded(t), "own", on("n1")))
+	requireAppend(t, alone.Log("own"), "witnessed by the three", 0)
+}

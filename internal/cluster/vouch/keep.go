@@ -27,7 +27,12 @@ type keepRequest struct {
 }
 
 // A receipt gives the identity of the disk that keeps a counter.
-type receipt struct{ Disk uint64 }
+type receipt struct {
+	Disk uint64
+	// Address is the witness's, and ByHand is set if an operator has vouched for it: see arrivals.go.
+	Address string `cbor:",omitempty"`
+	ByHand  bool   `cbor:",omitempty"`
+}
 
 // keepTimeout allows for a witness whose disk is as slow as this node's, and has a save under way.
 func (w *Witness) keepTimeout() time.Duration { return max(timeoutTicks*w.tick(), 8*w.lastSave) }
@@ -38,7 +43,8 @@ func (w *Witness) tell(nodes []string, urgent bool) {
 	for _, name := range nodes {
 		keepMethod.Go(w.Endpoint, name, request, w.keepTimeout(), func(r *receipt, err error) {
 			if err == nil {
-				w.state.Kept(name, r.Disk, request.Counter.Count)
+				w.followAddresses()
+				w.state.takeReceipt(name, r, request.Counter.Count)
 			}
 			w.noteEnded(name, request.Counter.Count, w.Since(sent))
 			w.releaseAcknowledgements()

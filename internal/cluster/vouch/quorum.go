@@ -33,6 +33,10 @@ type quorum struct {
 	changedAt uint64
 	// kept is the highest count of this incarnation that each node has said is on its disk.
 	kept map[string]keptCount
+	// addresses are those that the disk has on record, by name. arrivals has the first count after
+	// one changed, until this incarnation may rely on that witness again: see arrivals.go.
+	addresses map[string]string
+	arrivals  map[string]uint64
 
 	// unproven has the last witnesses of each earlier incarnation for which they have not yet vouched. A later
 	// incarnation cannot choose others for it, or it might leave out the very two who know better.
@@ -90,6 +94,7 @@ func (l *State) Kept(name string, disk, count uint64) {
 	if l.keep(l.former, l.changedAt) {
 		l.former = nil
 	}
+	l.settleArrivals()
 }
 
 // Witnessed reports whether no quorum would vouch for a copy of the disk from before a count.
@@ -114,7 +119,7 @@ func (q *quorum) holders(witnesses Witnesses, count uint64) (n int) {
 
 func (q *quorum) keeps(name string, disk, count uint64) bool {
 	kept := q.kept[name]
-	return kept.disk == disk && kept.count >= count
+	return kept.disk == disk && kept.count >= count && q.arrivals[name] == 0
 }
 
 // Proven reports whether a quorum has vouched that the disk holds all that an earlier incarnation acknowledged firmly.

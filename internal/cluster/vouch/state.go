@@ -126,7 +126,7 @@ type State struct {
 func NewState(name string, disk, incarnation uint64, found Record) *State {
 	l := &State{
 		name: name, heard: map[string]reports{}, peers: map[string]*peer{}, knew: map[string]bool{}, wrote: func() bool { return false },
-		quorum: quorum{kept: map[string]keptCount{}, unproven: map[uint64]Witnesses{}, sealed: map[uint64][]uint64{}},
+		quorum: quorum{kept: map[string]keptCount{}, arrivals: map[string]uint64{}, unproven: map[uint64]Witnesses{}, sealed: map[uint64][]uint64{}},
 	}
 	l.acquaintance = acquaintance{found.Restore, found.Unmet, found.Before, found.Brought}
 	counter := Counter{Disk: disk, Incarnation: incarnation}

@@ -36,6 +36,8 @@ type Config struct {
 	// Address is the node's, and Moves are those of its disk for which no operator has vouched.
 	Address string
 	Moves   []Move
+	// Addresses, if set, returns the address that the disk has on record for each node, in a map that never changes.
+	Addresses func() map[string]string
 	// Found is the last that Save was given in an earlier incarnation, if anything.
 	Found []byte
 	// Save replaces that durably and atomically. It is called away from the loop, one call at a time.
@@ -129,6 +131,7 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 		w.state.BeginIdle()
 	}
 	w.state.moved, w.state.moves = config.Moved, config.Moves
+	w.followAddresses()
 	w.keepFound()
 	w.state.Restored(config.Restore)
 	if config.ByHand {
@@ -298,7 +301,7 @@ func (w *Witness) save() {
 			w.state.Saved(record)
 		}
 		for _, reply := range owed {
-			reply(&receipt{w.state.identity()}, w.err)
+			reply(&receipt{w.state.identity(), w.config.Address, w.state.ByHand()}, w.err)
 		}
 		w.saved.Broadcast()
 		w.settle()

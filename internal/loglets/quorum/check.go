@@ -14,6 +14,7 @@ import (
 //
 // All but one of its witnesses have heard of the disk's later boot by then. So each node that answers a check says which boots of the members'
 // disks it has heard of, and where there are witnesses a check needs three nodes: two beside each member.
+// A copy of a witness's disk may have heard nothing, so those two must be machines on which the member relies.
 const nodesToCheck = 3
 
 // A check is one call of [Loglet.CheckOpen].
@@ -21,14 +22,26 @@ type check struct {
 	// open has the answers of the members that are unsealed, by index.
 	open []*openReply
 	// latest has the last boot of each member's disk that any of the nodes which have answered has heard of.
-	latest   []uint64
-	answered int
+	latest []uint64
+	// answered has the machine of each node that has answered.
+	answered []uint32
 }
 
-// current counts the members that are unsealed, and whose disks have not been started elsewhere. A node of 0.2.0 names no boots.
-func (c *check) current() (n int) {
+// heardFrom counts the answers on which a member relies. A node of 0.2.1 names no machines.
+func (c *check) heardFrom(member *openReply) (n int) {
+	for _, machine := range c.answered {
+		if machine == 0 || len(member.Relied) == 0 || slices.Contains(member.Relied, machine) {
+			n++
+		}
+	}
+	return n
+}
+
+// current counts the members that are unsealed, and whose disks have not been started elsewhere, by the word of
+// at least some number of nodes. A node of 0.2.0 names no boots.
+func (c *check) current(nodes int) (n int) {
 	for i, reply := range c.open {
-		if reply != nil && (len(reply.Boots) != len(c.open) || reply.Boots[i] >= c.latest[i]) {
+		if reply != nil && (len(reply.Boots) != len(c.open) || reply.Boots[i] >= c.latest[i]) && c.heardFrom(reply) >= nodes {
 			n++
 		}
 	}
@@ -55,9 +68,9 @@ func (q *Loglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
 			askOthers         func()
 		)
 		settle := func() {
-			switch enough := c.current() >= majority(p); {
+			switch enough := c.current(0) >= majority(p); {
 			case over:
-			case enough && c.answered >= need:
+			case c.current(need) >= majority(p):
 				over = true
 				done(nil)
 			case enough && !askedOthers && out > 0:
@@ -78,7 +91,7 @@ func (q *Loglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
 			out++
 			checkMethod.Go(q.endpoint, m.Node, &memberRequest{Member: m, Members: p.Members}, askTimeout, func(reply *openReply, err error) {
 				if out--; err == nil {
-					c.answered++
+					c.answered = append(c.answered, reply.Machine)
 					for i := range min(len(reply.Boots), len(c.latest)) {
 						c.latest[i] = max(c.latest[i], reply.Boots[i])
 					}
@@ -124,6 +137,11 @@ func (r *Replica) check(_ string, req *memberRequest, reply func(*openReply, err
 	if r.LatestBoot != nil {
 		for _, m := range req.Members {
 			answer.Boots = append(answer.Boots, r.LatestBoot(m.Node, m.Disk))
+		}
+	}
+	if r.Machines != nil {
+		if answer.Machine, answer.Relied = r.Machines(); answer.Sealed {
+			answer.Relied = nil
 		}
 	}
 	reply(answer, nil)

@@ -32,3 +32,23 @@ func TestAMachineThatHasBeenReplacedConfirmsNoCheck(t *testing.T) {
 		assert.ErrorContains(t, s.caller.CheckOpen(s.Task, p), "has been started on another machine")
 	})
 }
+
+// The members a and c are cut off, beside a copy of d. The real d may have shut c out.
+func TestACopyOfAWitnessConfirmsNoCheck(t *testing.T) {
+	relayScenario(t, 5, func(s *relayStage) {
+		p := loglet.Placement{Members: s.placement.Members[:3]}
+		s.caller.Witnesses = func() []string { return []string{"b", "c", "d", "e"} }
+		s.link = func(_, to string, f rpc.Frame, deliver func()) {
+			if _, _, method, _ := f.Parse(); string(method) != checkMethod.Name || to != "b" && to != "e" {
+				deliver()
+			}
+		}
+		machines := []uint32{1, 2, 3, 4, 5}
+		for i, r := range s.replicas {
+			r.Machines = func() (uint32, []uint32) { return machines[i], machines }
+		}
+		assert.NoError(t, s.caller.CheckOpen(s.Task, p))
+		s.replicas[3].Machines = func() (uint32, []uint32) { return 6, machines }
+		assert.ErrorIs(t, s.caller.CheckOpen(s.Task, p), loglet.ErrUnwitnessed)
+	})
+}
