@@ -235,6 +235,16 @@ func (o *operator) acceptLoss(dryRun string) {
 	}
 }
 
+// acceptLostCopies follows the advice for a sealed segment whose last copy was on a disk that has been moved away.
+// Repair finds that only once an empty disk stands in its place. The audit checks that the entries are still on that disk.
+func (o *operator) acceptLostCopies(text string) {
+	movedAway := slices.ContainsFunc(o.disks, func(d *disk) bool { return d.movedTo != "" })
+	if advice := lossAdvice.FindStringSubmatch(text); advice != nil && !o.lossless && movedAway && strings.Contains(text, "cannot copy") {
+		o.tell("the status says: %s", text)
+		o.acceptLoss(advice[1])
+	}
+}
+
 // answer changes the inputs or the flags as a text advises, and reports whether the text was such a question.
 // The disk is the one that 'metadata restore' has refused, if the text is that command's.
 func (o *operator) answer(text string, refused *disk) bool {
@@ -338,9 +348,15 @@ func (s *story) takeArchives() error {
 }
 
 // settle waits until the running cluster is healthy. One that is not the live cluster leaves the archives to their owner.
-func (s *story) settle(live bool) {
+func (s *story) settle(live bool) { s.settleBy(live, func(string) {}) }
+
+// settleBy is [story.settle] with a function that may act on each finding.
+func (s *story) settleBy(live bool, act func(finding string)) {
 	s.await(func() error {
 		found, err := s.findings()
+		for _, text := range found {
+			act(text)
+		}
 		aboutOwner := func(text string) bool { return strings.Contains(text, "metadata take-archives") }
 		if !live {
 			found = slices.DeleteFunc(found, aboutOwner)

@@ -238,7 +238,7 @@ func (s *story) restore(kind string, in *inputs) *past {
 		o.restore()
 	}
 	o.replaceMissingMachines()
-	s.settle(forReal)
+	s.settleBy(forReal, o.acceptLostCopies)
 	purged := forReal && s.oneIn(2)
 	if forReal {
 		s.await(s.takeArchives)
