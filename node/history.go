@@ -131,20 +131,21 @@ func (r *incarnation) joinOwnStore(cluster string) error {
 	if self.Cluster != "" || self.Backup == "" {
 		return nil
 	}
-	if self.Backup.id() == "" && !r.dataDir.isEmpty() {
-		return errOwnStoreNeedsID
-	}
 	stored, err := loop.Run(r.ctx, r.loop, func(t *loop.Task) (origin, error) {
 		backup, _, err := metastore.ReadOrigin(t, r.kv.KV)
 		return origin(backup), err
 	})
 	// [incarnation.fillStore] refuses a store of any other origin, also if another node has begun to fill it since.
 	switch held := (charter{Cluster: cluster, Backup: stored}); {
-	case err != nil || stored == "":
-	case stored == self.Backup.in(cluster):
-		err = r.awaitFirstComers(cluster)
+	case err != nil:
+	case stored == "":
+		if self.Backup.id() == "" && !r.dataDir.isEmpty() {
+			err = errOwnStoreNeedsID
+		}
 	case !r.dataDir.mayJoin(held):
 		err = fmt.Errorf("%w (before a new restore, delete etcd's keys under %s)", held.errOtherRestore(self.Backup), storePrefix)
+	case stored == self.Backup.in(cluster):
+		err = r.awaitFirstComers(cluster)
 	}
 	if err != nil {
 		return err
