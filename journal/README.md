@@ -234,6 +234,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Switch-overs, and databases in copies and at gaps, attacked](runs/switch-overs-attacked.md) | Promotions under load and faults, replicas that are left behind, and two losses in a row |
 | [Repeated changes, inherited fences and the fast rule, attacked](runs/repeated-changes-attacked.md) | A proxy that repeats every request, logs that are made again, and upgrades with many logs |
 | [Ages, accepted losses and hidden forks, attacked](runs/ages-losses-and-forks-attacked.md) | Wrong clocks through restarts, restores and upgrades, losses under load, and readers after many restores |
+| [Moved disks and restore IDs, attacked](runs/moves-and-restore-ids-attacked.md) | Two sites that start each other's machines, moves in turn, and restores with wrong or missing IDs |
 
 ## The bugs
 
