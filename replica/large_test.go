@@ -63,12 +63,23 @@ func (db *database) awaitEntry(prefix string) {
 	}
 }
 
+// holdPieces closes fetching at the first fetch of a piece, and holds up each until proceed is closed.
+// None waits inside the Once, whose mutex would stop a simulated clock.
+func holdPieces(fetching chan<- struct{}, proceed <-chan struct{}) func() error {
+	began := sync.OnceFunc(func() { close(fetching) })
+	return func() error {
+		began()
+		<-proceed
+		return nil
+	}
+}
+
 func TestSnapshotsWaitForAReplicaThatIsFetchingOneAndCommandsDoNot(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		fetching, proceed := make(chan struct{}), make(chan struct{})
 		release := sync.OnceFunc(func() { close(proceed) })
 		defer release()
-		store := &slowStore{Store: blob.Directory(t.TempDir()), onPiece: sync.OnceValue(func() error { close(fetching); <-proceed; return nil })}
+		store := &slowStore{Store: blob.Directory(t.TempDir()), onPiece: holdPieces(fetching, proceed)}
 		db := newDatabase(t, bubbletest.Start(t).Client(), replica.Config{Snapshots: store, SnapshotBytes: 1000, Trim: true, SingleReplica: true})
 		files, old := db.startCabinet("old")
 		files.file(t, "table", []byte("rows"))
@@ -146,7 +157,7 @@ func TestAFetchOutlastsBrokenTransfersAndBlocksNoCaller(t *testing.T) {
 		old.Close()
 		fetching, proceed := make(chan struct{}), make(chan struct{})
 		defer close(proceed)
-		store.onPiece = sync.OnceValue(func() error { close(fetching); <-proceed; return nil })
+		store.onPiece = holdPieces(fetching, proceed)
 		from := fresh.Status().Position
 		fresh.add(1)
 		_, err := replica.Skip(db.ctx, db.config.Log, from, fresh.Status().Position)
