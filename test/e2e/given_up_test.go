@@ -53,7 +53,9 @@ func TestEntriesThatReturnAfterAnAcceptedLossCanBeSavedUntilTheyArePurged(t *tes
 					cli.ok("swap", "orders", "--to", "quorum")
 					stdout, exitCode = cli.ok("log", "accept-loss", "orders", "--from", "0", "--to", "1", "--yes"), 0
 				}
-				said = stdout
+				if said = stdout; exitCode != 0 {
+					t.Log(stderr)
+				}
 				return exitCode == 0
 			})
 			cli.ok("swap", "orders", "--to", "quorum")
