@@ -55,7 +55,13 @@ func TestTheCommandsThroughALogsLife(t *testing.T) {
 	sy.ok("cursor", "delete", "orders", "backup")
 	await(t, "every node has heard of the rest of the trim", func() bool {
 		for _, endpoint := range c.Endpoints() {
-			if sy.ok("read", "orders", "--endpoints", endpoint) != "c\n\xff\n" {
+			stdout, stderr, exitCode := sy.run([]string{"read", "orders", "--endpoints", endpoint})
+			if strings.Contains(stderr, `position 1 of log "orders" is trimmed; the trim point is 2`) {
+				return false // The trim has overtaken a read that began at the old trim point.
+			}
+			require.Zero(t, exitCode, stderr)
+			require.Empty(t, stderr)
+			if stdout != "c\n\xff\n" {
 				return false
 			}
 		}
