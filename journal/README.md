@@ -188,7 +188,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Faults that last](lasting-faults.md) | Service is required while disks are bad and zones are away, and `status` must say so |
 | [Clients under faults](clients-under-faults.md) | The shipped client, through bad links, idleness and the deletion of its log |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
-| [A shorter test suite](test-tiers.md) | What only computes runs beside the clusters, and three failures by chance had three causes |
+| [One scheduler for the tests](test-tiers.md) | Each test runs in its own process, longest first, within a budget of cores, memory and disk |
 | [Fixed seeds, and a sweep](seeds.md) | Seeds with busy loops, and the plan of every seed that has failed |
 | [The databases' tests on a simulated clock](simulated-clock.md) | 166 tests take a tenth of the time, and which stay on real nodes |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |

@@ -1,10 +1,58 @@
-# A test suite that is shorter, and fails less by chance
+# One scheduler for the tests
+
+**The problem.** `.ci/run` took 2,005 s on 32 cores, and `make test` had never finished on four. The Makefile ran stages in turn, and gave each test that starts a cluster three or four cores.
+A review by a model measured 15 such tests at 0.3 cores each, or 0.6 with the race detector.
+
+**The choice.** [One program](../test/suite) compiles everything once, and runs each test in its own process, longest first, within a budget of cores, memory and disk. [The manual](../docs/testing.md#running-the-tests) describes it.
+`go test -p`, `gotestsum` and GNU parallel count slots, and know neither what a test takes nor how to end all its processes, so none of them was tried.
+
+One thing is lost. Two top-level tests no longer share a process, so the race detector cannot see them race on a package's variable. Parallel subtests still do.
+
+## What the tests take
+
+Every figure is from one machine of 32 cores, on which other work took a third to a half of the cores.
+
+| Jobs | Processor seconds |
+|---|--:|
+| `test/e2e` with the race detector | 5,600 |
+| The simulator's scenarios, and its sweep | 1,800 and 900 |
+| `replica`, `configdb`, `repair` and `verify` with the race detector | 700 to 830 each |
+| The models | 470 |
+| The 2,100 light tests | 720 |
+
+All of `.ci/run` is about 21,000 processor seconds. On four cores, as an ordinary user with only Go and make and with empty caches, `make test` took 371 s, of which 140 went to downloads and compiling.
+
+## What was tried
+
+| Step | What happened |
+|---|---|
+| A budget of cores and memory only | The disk filled. Each member of etcd sets 128 MB aside, so a cluster takes 0.4 to 1.5 GB and the conformance suite 7. Disk is now a third resource |
+| The first job that does not fit stops all later ones | Four large clusters held the disk, and jobs that only compute waited behind the fifth: 14 jobs ran. Now a job that waits keeps only the resource that it lacks |
+| The table alone decides | It had been measured on a saturated machine, where Linux gives each session an equal share. So tests that want five cores showed 1.1, and the next run packed them tighter. One took 288 s instead of 173, and broke its bound on an outage. Now a job also waits for idle cores, and such tests have cores of their own |
+| Pinning a bounded test to its cores | Not built. It would show a flood fewer cores, and so make it milder, and a pinned test cannot move away from another program's load. Such a test has reserved cores and the highest priority instead |
+| Temporary files in memory | Not built. A sync would cost nothing, which makes the tests milder, and some count the disk's reads |
+| The light tier at 1, 2 and 3 processor seconds a test | By the table these hold 98, 206 and 276 tests of `test/e2e`, and would reserve four cores for 160, 290 and 440 s. Two was chosen, since a cold compilation takes 140 s more |
+
+A test that hangs is ended after a fixed time, and not after a multiple of its row, so that a stale row cannot fail it.
+As root, each test gets a network namespace. The ports have room for only 113 clusters, and a test may start eight.
+
+## Failures by chance
+
+| Test | Cause |
+|---|---|
+| `TestAClusterKeepsItsPromisesThroughFaults` and `TestChaos` | Starved, on about one core and two. They are now bounded jobs |
+| `TestCopiesThatHaveRegisteredSealNothingWithoutAnOperator` | A false failover moved its log before the cut. The test now checks where the log is |
+| `TestTheCommandsThroughALogsLife` | The trim that it waited for overtook one of its reads, which is then rightly refused |
+| `TestAReaderThatVanishesIsGivenUp` | It failed for every user but root, on a kernel that lets no other filter a TCP socket. It now skips there |
+| `TestEntriesThatReturnAfterAnAcceptedLossCanBeSavedUntilTheyArePurged` | **Not settled.** On `etcd`, `accept-loss` was refused for a minute, once. The protocol's members had just changed. The test now prints the refusal |
+
+## Before the scheduler: shorter stages
 
 **The problem.** `.ci/run` took 44 minutes on 32 cores, and twice in a row one test failed by chance. The process of `test/e2e` reached 71 GB. On four cores, one test at a time could not end within the timeout of 45 minutes.
 
 Except for the two full runs, the figures are single runs on a busy machine.
 
-## Where the time and the memory went
+### Where the time and the memory went
 
 | Cause | Change | Its own gain |
 |---|---|---|
@@ -18,7 +66,7 @@ Two changes are for steadiness alone. The stories of restores no longer run besi
 The full run went from 2,669 s to 2,005 s, both with a warm build cache. **The target of 30 minutes is missed.** Of that time, compiling took 125 s, `e2e` 566, the rigs 84, conformance 21, the packages 664, the floods 114 and `e2e-plain` 423.
 The host withheld up to a fifth of the cores, and about a fifth were idle in the busy stages. Starting package `replica` earlier would save an estimated 110 s. It stays last, because its tests fail when they are starved.
 
-## Failures by chance
+### Failures by chance
 
 | Test | Cause | Whose fault |
 |---|---|---|
@@ -32,14 +80,14 @@ The first needs a *fast* machine. It never showed on busy cores, where a late fo
 With the race detector on four cores of a busy machine, `replica` passed two tests at a time, and had timeouts at six. That run also showed [a real race between two vouches](bugs/two-vouches-succeed.md).
 Four tests of `configdb` and the property tests draw new seeds in each run. Most of the property tests passed 5,000 checks each.
 
-## Wrong guesses
+### Wrong guesses
 
 - That the 71 GB were half a million contexts that one test kept. The memory went on growing after that test had ended.
 - That the first failure above came from a failover between the kills of the nodes. Thirteen runs with staggered kills passed.
 
 The race detector of Go 1.26 does lose 5 KB for each coroutine that ends, and each task of a loop is one. That was not the cause in `test/e2e`. Whether it is why package `repair` takes 12 GB was not tested.
 
-## Four cores
+### Four cores
 
 From a fresh clone with warm caches, `make demo` passed. `make test` was stopped after 67 minutes with no failure, when it had finished `e2e` (53 minutes), the stories, the rigs and conformance, in at most 9 GB.
 The packages, the Python and Rust clients' own tests, lint, the simulator and the models have not run on four cores. Under the race detector on eight, `configdb` took 14 GB, `quorum` 11 and `client` 9.
