@@ -389,3 +389,18 @@ func TestADiskThatWasStartedFirstJoinsThoughAFounderRestarts(t *testing.T) {
 	require.NoError(t, n4.Signal(syscall.SIGCONT))
 	require.NoError(t, n4.WaitReady(bounded(t)))
 }
+
+// The command refuses to go without an ID on an own etcd, so the test removes it, to leave the directory as 0.2.1 would.
+func TestALateDiskWithoutAnIDIsToldThatOfAnOwnEtcd(t *testing.T) {
+	t.Parallel()
+	c := restoredButStopped(t, "own etcd")
+	n5 := c.Node("n5")
+	file := filepath.Join(n5.Dir, "node.json")
+	withID := string(must(os.ReadFile(file))(t))
+	require.Contains(t, withID, "_"+c.restoreID)
+	unsummed := regexp.MustCompile(`,\s*"\w+": "\w{8}"\s*}\s*$`).ReplaceAllString(withID, "}") // A file may lack its checksum.
+	require.NoError(t, os.WriteFile(file, []byte(strings.ReplaceAll(unsummed, "_"+c.restoreID, "")), 0o600))
+	c.startReady(t, c.Nodes()[:4])
+	requireLacksTheID(t, n5, c.history(t).ClusterId)
+	require.Equal(t, c.restoreID, awaitAdvisedID(t, n5))
+}
