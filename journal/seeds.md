@@ -20,7 +20,7 @@ The mesh's branch is not simulated. A busy loop here is no slower than another: 
 ## The seeds that have failed
 
 A seed means a workload only with the generator of its time. The recorded failures were drawn by ten versions of it. So each old generator was built from git and asked for its plans,
-and [the plans themselves](../test/sim/testdata/failed_seeds.jsonl) are kept: 126 of them, which take 144 s of processor time. [One still failed](bugs/restore-question-flickers.md).
+and [the plans themselves](../test/sim/testdata/failed_seeds.jsonl) are kept: 126 of them, which take 144 s of processor time. [One still failed](bugs/restore-question-flickers.md). The first sweeps added [five more](bugs/older-disk-passes-unnoticed.md).
 
 These could not be pinned:
 
