@@ -34,7 +34,12 @@ class Cluster:
         return [self._nodes[name]["endpoint"] for name in sorted(self._nodes, key=lambda name: name != first)]
 
     def signal(self, name: str, number: signal.Signals) -> None:
-        os.kill(self._nodes[name]["pid"], number)
+        pid = self._nodes[name]["pid"]
+        os.kill(pid, number)
+        # A process stops only once one of its threads has taken the signal. The others can answer a call meanwhile.
+        state = ["ps", "-o", "state=", "-p", str(pid)]
+        while number == signal.SIGSTOP and "T" not in subprocess.check_output(state, text=True):
+            time.sleep(0.001)
 
     @contextlib.contextmanager
     def frozen(self, name: str) -> Iterator[None]:
