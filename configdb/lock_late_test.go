@@ -27,6 +27,7 @@ func (s *lockScene) settle() {
 	for range 3 {
 		insist(s.T, func(ctx context.Context) (*clientv3.PutResponse, error) { return s.doomed.Put(ctx, "other", "") })
 	}
+	time.Sleep(100 * time.Millisecond) // Those puts take less simulated time than a call needs to queue again.
 }
 
 func TestLockCallsThatLandAfterTheUnlockLeaveTheLockFree(t *testing.T) {
