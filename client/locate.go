@@ -56,6 +56,11 @@ func (ns *nodes) knownAs(n *node) string {
 	return n.known()
 }
 
+// same reports whether a connection, which may be nil, is to the node at an endpoint. A client may have several endpoints for one node.
+func (ns *nodes) same(c *conn, n *node) bool {
+	return c != nil && n != nil && ns.knownAs(c.node) == ns.knownAs(n)
+}
+
 // locate counts the wanted nodes that the client has found. If any is missing, it greets the endpoints that might be that one. It does not block.
 func (ns *nodes) locate(wanted ...string) (found int) {
 	ns.mu.Lock()

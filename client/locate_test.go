@@ -110,3 +110,21 @@ func TestAnEndpointAtWhichSeveralNodesAnswerStandsForNone(t *testing.T) {
 	only.list([]string{"a:1", "b:1"})
 	require.NotNil(t, only.spareFor(&conn{node: only.all[0]}))
 }
+
+func TestTwoEndpointsOfOneNodeCountAsOne(t *testing.T) {
+	ns := newNodes([]string{"a.svc:1", "alias:1", "b.svc:1"}, options{})
+	a, alias, b := ns.all[0], ns.all[1], ns.all[2]
+	ns.introduce(a, greetingOf("a"))
+	ns.introduce(alias, greetingOf("a"))
+	ns.introduce(b, greetingOf("b"))
+	ns.list([]string{"a:1", "b:1"})
+	require.Same(t, b, ns.spareFor(&conn{node: a}))
+
+	heavy := &router{nodes: ns, heavy: true, active: &conn{node: alias}, sequencer: "a:1", standby: "b:1"}
+	require.Same(t, b, heavy.preferredSpare(), "the router is at the sequencer already")
+	heavy.active, heavy.spare, heavy.sequencer, heavy.standby = &conn{node: b}, &conn{node: alias}, "b:1", "a:1"
+	require.Nil(t, heavy.preferredSpare(), "its spare is at the standby already")
+
+	ns.blame(b, errSilent)
+	require.Same(t, alias, ns.spareFor(&conn{node: a}), "it may be a load balancer")
+}

@@ -133,14 +133,15 @@ func (ns *nodes) next(among []string) *node {
 // Suppose that a lost node is back within seconds. It is the first choice of all the clients that it left without a spare, and
 // cannot make their handshakes as fast as the whole cluster can. So for as long as the spread, the other nodes come first.
 //
-// An endpoint in another spelling may lead elsewhere by now, so it comes last if its node is gone, but is not ruled out.
+// An endpoint in another spelling may lead elsewhere by now, so it comes last if its node is gone
+// or is the connection's own, but is not ruled out.
 func (ns *nodes) spareFor(c *conn) *node {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
 	var justBack, sameZone, sameZoneJustBack, respelled *node
 	for _, n := range ns.all {
 		switch near, back := slices.Contains(c.sameZone, n.known()), time.Since(n.failed) < forgiveAfter+ns.spread; {
-		case n.gone && n.respelled() && n != c.node && time.Since(n.failed) >= forgiveAfter:
+		case (n.gone && n.respelled() || !n.gone && n.known() == c.node.known()) && n != c.node && time.Since(n.failed) >= forgiveAfter:
 			if respelled == nil || n.failed.Before(respelled.failed) {
 				respelled = n
 			}

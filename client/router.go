@@ -333,10 +333,10 @@ func (r *router) improve() {
 
 // preferredSpare returns the sequencer's node if the router is not there, and otherwise the standby's if the spare is not there.
 func (r *router) preferredSpare() *node {
-	if n := r.nodes.usable(r.sequencer); n != r.active.node {
+	if n := r.nodes.usable(r.sequencer); !r.nodes.same(r.active, n) {
 		return n
 	}
-	if n := r.nodes.usable(r.standby); n != r.active.node && (r.spare == nil || r.spare.node != n) {
+	if n := r.nodes.usable(r.standby); !r.nodes.same(r.active, n) && !r.nodes.same(r.spare, n) {
 		return n
 	}
 	return nil

@@ -49,3 +49,11 @@ def test_an_endpoint_at_which_several_nodes_answer_stands_for_none() -> None:
         nodes.introduce("east:1", name, f"{name}:1")
     nodes.note_up(["c:1"])
     assert not nodes.gone
+
+
+def test_a_second_endpoint_of_the_active_node_is_the_last_choice_for_a_spare(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_nodes, "now", lambda: 0.0)
+    nodes = _nodes.Nodes(["a.svc:1", "alias:1", "b.svc:1"], Credentials(None, None, None), None)
+    for endpoint in nodes.endpoints[:2]:
+        nodes.introduce(endpoint, "a", "a:1")
+    assert nodes.spare_for("a.svc:1", []) == "b.svc:1"

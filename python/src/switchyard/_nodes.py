@@ -86,7 +86,7 @@ class Nodes:
         """The node at which to keep a spare. It is in another zone if it can be.
 
         A client's only endpoint may be a load balancer, which would take a second connection to another node.
-        An endpoint in another spelling may lead elsewhere by now, so it comes last if its node is gone.
+        An endpoint in another spelling may lead elsewhere by now, so it comes last if its node is gone or active.
         """
         balanced = len(self.endpoints) == 1 and not self._named
         usable = (
@@ -96,7 +96,8 @@ class Nodes:
             and now() - self._failed[endpoint] >= FORGIVE_AFTER
             and (endpoint != active or balanced)
         )
-        return min(usable, key=lambda e: (e in self.gone, self.known(e) in same_zone), default=None)
+        known, own = self.known, self.known(active)
+        return min(usable, key=lambda e: (e in self.gone or known(e) == own, known(e) in same_zone), default=None)
 
     def note_up(self, endpoints: Sequence[str]) -> None:
         """Unless the client spells one of them alike, this says nothing of the nodes that it has not greeted."""
