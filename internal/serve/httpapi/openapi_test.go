@@ -103,6 +103,7 @@ func TestTheOpenAPIDescriptionFitsARunningNode(t *testing.T) {
 	call(400, "GET /v1/logs/a/entries?from=1&last=1", "")
 	call(200, "POST /v1/logs/a/swap?confirmed=true&"+revision(), layout)
 	call(200, "POST /v1/logs/a/reset-fence?"+revision(), `{"generation": 0, "fence": 0`+logID)
+	call(200, "POST /v1/logs/a/reset-fence", `{"generation": 1, "fence": 0`+logID) // A program for 0.2.1 gives no revision.
 	call(200, "PUT /v1/logs/a/cursors/c?"+revision(), `{"after_segment_id": "0", "position": 1`+logID)
 	call(200, "POST /v1/logs/a/trim?"+revision(), `{"before": 2`+logID)
 	call(200, "GET /v1/logs/a/chain", "")
