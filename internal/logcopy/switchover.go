@@ -34,6 +34,8 @@ func (c Copier) SwitchOver(ctx context.Context) (at uint64, mayBeStopped bool, _
 	// A first pass shortens the time without appends, and shows that the standby can be completed at all.
 	if err := catchUp(); err != nil {
 		return 0, false, err
+	} else if err := tryCursor(ctx, source, standby); err != nil {
+		return 0, false, err
 	}
 	stopping, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
@@ -85,6 +87,19 @@ func succeed(ctx context.Context, source, standby *Log, tail uint64) error {
 		return err
 	}
 	return refuseRival(ctx, source, standby, tail)
+}
+
+// tryCursor fails if a source that still runs has no room for that cursor, as when its metadata store is full. To find that
+// out after the stop would leave neither log taking appends. A trial's cursor that is left behind holds no trim back either.
+func tryCursor(ctx context.Context, source, standby *Log) error {
+	if b, err := source.bounds(ctx); err != nil || b.Fence == api.StopFence {
+		return err
+	}
+	trial := fmt.Sprintf("promoting-%016x", standby.id)
+	if err := source.hold(ctx, trial, math.MaxInt64); err != nil {
+		return fmt.Errorf("a promotion sets a cursor on its source: %w", err)
+	}
+	return source.release(ctx, trial)
 }
 
 // ErrSucceeded means that another standby has taken the source's place, or is about to.

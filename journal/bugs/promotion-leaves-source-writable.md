@@ -10,6 +10,7 @@ Found by a model reviewing the limits, a loss. **Fixed.**
 - **Attack.** A model testing the fix promoted a second standby of the stopped source. Both copies acknowledged one position, and the command said that nothing was missing. Only a sentence in a document forbade that.
   Now a promotion sets a cursor on the source between the stop and its last step, and fails if it finds another standby's for that tail. Of two at once both may fail, and each names the cursor to delete.
   Refusing every source that is stopped already would have refused a command that is run again, too.
+  A second attack found that a source with no room for the cursor was stopped before the command failed. The command now tries a cursor first.
 - **Tests.** `switch_over_test.go` and `two_standbys_test.go` in `test/e2e`.
 
 | How to stop a log | Verdict |

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -54,4 +56,29 @@ func TestOfStandbysThatArePromotedAtOnceAtMostOneIs(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, len(promoted), 1, "%v", promoted)
+}
+
+// A full metadata store refuses the cursor in the same way.
+func TestAPromotionLeavesASourceRunningThatHasNoRoomForItsCursor(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	run, source, west := c.command(t), c.createLog(t, "orders", nil, "first"), c.client.Log("west")
+	keepStandby(t, run, west, 1)
+	const most, atOnce = 1024, 32
+	held := len(must(source.Cursors(bounded(t), ""))(t))
+	var readers sync.WaitGroup
+	for first := range atOnce {
+		readers.Go(func() {
+			for i := held + first; i < most; i += atOnce {
+				assert.NoError(t, source.SetCursor(bounded(t), fmt.Sprintf("team%d.reader%d", first, i), 0))
+			}
+		})
+	}
+	readers.Wait()
+
+	require.Contains(t, run.fails("log", "promote", "west", "--yes"), "too many cursors")
+	requireAppend(t, source, "second", 1)
+
+	require.NoError(t, source.DeleteCursor(bounded(t), fmt.Sprintf("team0.reader%d", held)))
+	require.EqualValues(t, 2, run.json("log", "promote", "west", "--yes")["promoted_at"])
 }
