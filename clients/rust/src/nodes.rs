@@ -162,10 +162,12 @@ impl Nodes {
         let records = &self.known.lock().unwrap().records;
         let is_among = |node: usize, endpoints| records[node].is_among(&self.endpoints[node], endpoints);
         let balanced = records.len() == 1 && !is_among(active, up);
+        let known = |node: usize| records[node].known(&self.endpoints[node]);
+        let last_choice = |node: usize| records[node].gone || known(node) == known(active);
         (0..records.len())
             .filter(|&node| node != active || balanced)
             .filter(|&node| records[node].failed.is_none_or(|failed| failed.elapsed() >= FORGIVE_AFTER))
-            .min_by_key(|&node| (records[node].gone, records[node].failed, is_among(node, same_zone)))
+            .min_by_key(|&node| (last_choice(node), records[node].failed, is_among(node, same_zone)))
     }
 
     /// Unless the client spells one of them alike, this says nothing of the nodes that it has not greeted.
@@ -249,5 +251,13 @@ mod tests {
             nodes.introduce(0, &from(name));
         }
         assert!(!nodes.is_among(0, &["a:1".into(), "b:1".into()]));
+    }
+
+    #[test]
+    fn a_second_endpoint_of_the_active_node_is_the_last_choice_for_a_spare() {
+        let nodes = nodes();
+        nodes.introduce(0, &from("a"));
+        nodes.introduce(1, &from("a"));
+        assert_eq!(nodes.spare_for(0, &[], &[]), Some(2));
     }
 }
