@@ -45,11 +45,13 @@ func (a *auditor) refutable(m *machine) bool {
 }
 
 // isRefutedBy reports whether another machine has saved a count that this one's disk lacks.
+// A directory that has moved pardons the counts of a run that wrote nothing, so those are no evidence.
 func (m *machine) isRefutedBy(witness *machine) bool {
 	state := func(m *machine, other string) *vouch.State {
 		record, err := vouch.Parse(m.counter)
 		must(err)
 		l := vouch.NewState(m.name, m.disk, 1, record)
+		l.SetMoved(m.moved())
 		l.SetNodes([]string{other})
 		return l
 	}

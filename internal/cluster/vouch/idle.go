@@ -28,6 +28,9 @@ func (l *State) BeginIdle() {
 	}
 }
 
+// SetMoved gives [Config.Moved].
+func (l *State) SetMoved(moved bool) { l.moved = moved }
+
 // Act ends the idleness, from the next record on.
 func (l *State) Act() {
 	if l.floor == idleCounts {

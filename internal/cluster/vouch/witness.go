@@ -130,7 +130,8 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 		}
 		w.state.BeginIdle()
 	}
-	w.state.moved, w.state.moves = config.Moved, config.Moves
+	w.state.SetMoved(config.Moved)
+	w.state.moves = config.Moves
 	w.followAddresses()
 	w.keepFound()
 	w.state.Restored(config.Restore)
