@@ -234,6 +234,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Switch-overs, and databases in copies and at gaps, attacked](runs/switch-overs-attacked.md) | Promotions under load and faults, replicas that are left behind, and two losses in a row |
 | [Repeated changes, inherited fences and the fast rule, attacked](runs/repeated-changes-attacked.md) | A proxy that repeats every request, logs that are made again, and upgrades with many logs |
 | [Ages, accepted losses and hidden forks, attacked](runs/ages-losses-and-forks-attacked.md) | Wrong clocks through restarts, restores and upgrades, losses under load, and readers after many restores |
+| [The third witness, transfers of etcd's database and five seeds, attacked](runs/third-witness-attacked.md) | Forced choices of witnesses on real processes, what their faults cost, and recorded clients |
 | [Moved disks and restore IDs, attacked](runs/moves-and-restore-ids-attacked.md) | Two sites that start each other's machines, moves in turn, and restores with wrong or missing IDs |
 | [The fixes for Kubernetes, and the testers' own fixes, attacked](runs/pods-and-later-fixes-attacked.md) | Pods that die, retire and return, clients behind balancers, and nodes that move |
 | [The scheduler and the moved tests, checked](runs/test-suite-checked.md) | The checks before and after, planted bugs, and one test that a simulated clock had weakened |
@@ -614,6 +615,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A connection that is evicted on its way to a poller stays open](bugs/eviction-before-adoption.md) | Found by a tester, a leak | Fixed |
 | [On starved machines, a follower that is behind gets less than the log's rate](bugs/claims-starve-on-busy-machines.md) | Found by the recorder, a broken promise | Fixed |
 | [Replicas witness each other, so a commit may rest on three nodes](bugs/replicas-witness-each-other.md) | Found by a model reviewing the commit rules, a loss | Fixed |
+| [A disk that had been replaced is put back, and a restore takes it for intact](bugs/former-disk-passes-for-intact.md) | Found by a model tracing a seed, a loss | Fixed |
 | [By default, two disks that lose their last write drop an acknowledged entry](bugs/fast-rule-by-default.md) | Found by a model testing the log, a loss | Fixed |
 | [A client whose attempt at a spare fails stays at a frozen node](bugs/failed-turn-strands-call.md) | Found by a test that failed now and then, a stall | Fixed |
 | [A test of resumed reads races on its own flag](bugs/test-races-on-its-flag.md) | Found by the race detector, a mistake in a test | Fixed |

@@ -346,7 +346,7 @@ func (f *dataDir) manifest() (recovery.File, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return recovery.File{Found: found, OnDisk: f.wholeAs.Store, OwnStore: len(f.get().Metadata) > 0, Save: func(manifest []byte) error {
+	return recovery.File{Found: found, OnDisk: f.wholeAs.Store, Save: func(manifest []byte) error {
 		return errors.Join(renameio.WriteFile(f.path(manifestFile), manifest, 0o600), disk.SyncDir(f.dir))
 	}}, err
 }

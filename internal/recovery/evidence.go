@@ -180,7 +180,8 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 	return e
 }
 
-// replaced reports whether some node that has answered knows another by a different disk. An operator's own store may
+// replaced reports whether some node that has answered knows another by a different disk.
+// That node may have been given back a former disk, which no count refutes. Or an operator's own store may
 // have gone back, and empty disks that joined it then lack nothing by its chains. The nodes that had seen more stayed out.
 //
 // But a node was only away while the disk was replaced if it has seen no more, and another that has kept its disk knows the new one.

@@ -112,7 +112,7 @@ type NodeRecord struct {
 	// Since is the ID of the last restore before the node was first recorded. A
 	// machine that was brought in for a restore has nothing from before it.
 	Since uint64 `json:"since,omitempty"`
-	// Disk is the node's, if the store is an operator's own. See [evidence.replaced].
+	// Disk is the node's. See [evidence.replaced].
 	Disk uint64 `json:"disk,omitempty"`
 	// Joining is set until the node has been seen admitted. Until then the others may not have recorded it.
 	Joining bool `json:"joining,omitempty"`

@@ -50,8 +50,6 @@ type File struct {
 	Save func([]byte) error
 	// OnDisk, if it is set, is told [Manifest.Disk] whenever that has been looked into.
 	OnDisk func(disk uint64)
-	// OwnStore is set if the metadata store is an operator's own.
-	OwnStore bool
 }
 
 // A Recorder keeps one node's manifest up to date with its mirror of the metadata store.
@@ -71,6 +69,8 @@ type Recorder struct {
 	// manifest is the newest, and saved is the encoding that the disk has.
 	manifest Manifest
 	saved    []byte
+	// checkedDisk is set once this run has held [Manifest.Disk] against the chains.
+	checkedDisk bool
 	// recorded are the chains that the manifest was made from, by name.
 	recorded map[string]*chain.Chain
 	cursors  mirroredCursors
@@ -227,8 +227,13 @@ func (b *Recorder) save(t *loop.Task) {
 // operator retires meanwhile may have the only copies of a log that has not yet been found.
 func (b *Recorder) recordNodes(t *loop.Task) {
 	store := b.logs.Store
-	if b.manifest.Disk != b.disk && store.AccountedFor(b.Name) && !b.lacksCopies(t) {
-		b.manifest.Disk = b.disk
+	// A former disk that has been put back says that it is whole, so each run checks that once.
+	if (b.manifest.Disk != b.disk || !b.checkedDisk) && store.AccountedFor(b.Name) {
+		if b.checkedDisk = true; !b.lacksCopies(t) {
+			b.manifest.Disk = b.disk
+		} else if b.manifest.Disk == b.disk {
+			b.manifest.Disk = 0
+		}
 	}
 	if b.file.OnDisk != nil {
 		b.file.OnDisk(b.manifest.Disk)
@@ -241,9 +246,7 @@ func (b *Recorder) recordNodes(t *loop.Task) {
 		}
 		nodes[i].Address, nodes[i].Joining = n.Address, nodes[i].Joining && n.Joining
 		// Until the restore has heard this node, its record may be all that shows that the other's disk was replaced.
-		if accounted := store.AccountedFor(n.Name) && store.AccountedFor(b.Name); accounted && !b.file.OwnStore {
-			nodes[i].Disk = 0
-		} else if accounted {
+		if store.AccountedFor(n.Name) && store.AccountedFor(b.Name) {
 			nodes[i].Disk = n.Disk
 		}
 	}

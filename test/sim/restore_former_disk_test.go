@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
+)
+
+// A machine's disk is taken out, and later put back in place of the one that had replaced it. No
+// witness has heard more from the former disk than it holds, so none can refute it. The last
+// segment has batches on n1's second disk and on n2 alone, and no other manifest names it.
+func TestARestoreDoesNotTakeAFormerDiskForTheOneThatReplacedIt(t *testing.T) {
+	t.Parallel()
+	for name, rejoins := range map[string]bool{"at once": false, "after it has rejoined": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, setting{nodes: 5}, func(s *scenario) {
+				s.swapTo("quorum", "n3", "n4", "n5")
+				s.wait(3 * time.Second)
+				s.n1.kill()
+				former := s.n1.backUp()
+				s.n1.wipe()
+				s.n1.start()
+				s.wait(10 * time.Second)
+
+				intact := []*machine{s.n3, s.n4, s.n5}
+				for _, m := range intact {
+					m.manifestFails = true
+				}
+				mend := s.drop(messages("quorum.append", "n1", "n3"))
+				s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Nodes: []string{"n1", "n2", "n3"}, Pin: new(true)}, forever))
+				s.write(s.n1)
+				for _, m := range s.machines {
+					m.cutPower()
+					m.manifestFails = false
+				}
+				s.wait(time.Second) // What was on its way is lost.
+				mend()
+				s.n1.restore(former)
+				s.n2.absent = true
+				if rejoins {
+					s.heal()
+					s.wait(time.Second)
+				}
+
+				s.restore(nil, s.n2)
+				defer s.keepVouching(intact).Cancel()
+				s.expectRecovering("n2 may hold a later part")
+				s.bringBack(s.machines)
+				s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+			})
+		})
+	}
+}
