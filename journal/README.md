@@ -574,7 +574,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [With an own etcd, restored live disks join a rehearsal that has stopped](bugs/live-disks-take-rehearsals-keys.md) | Found in a review, leading to a loss | Fixed |
 | [A restore from all the live disks calls their own backup or archive detached](bugs/own-inputs-called-detached.md) | Found by the simulator and in a review, an outage | Fixed |
 | [With two machines of three missing, a restore's question about its backup comes and goes](bugs/restore-question-flickers.md) | Found by the simulator, an outage | **Open** |
-| [In three simulated runs, a node with an older disk is taken at its word](bugs/older-disk-passes-unnoticed.md) | Found by the simulator, a check of safety | **Open** |
+| [In three simulated runs, a node with an older disk is taken at its word](bugs/older-disk-passes-unnoticed.md) | Found by the simulator, a mistake in its auditor | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
 | [A log waits for `node vouch` though a majority is up on intact disks](bugs/restart-beside-dead-node.md) | Found by a model testing the core, an outage | **Partly fixed** |
 | [A swap of a log with `--retain-bytes` can outlast the command's timeout](bugs/swap-waits-for-checkpoint.md) | Found by a model reviewing the code, a stall | Fixed |

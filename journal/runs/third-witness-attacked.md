@@ -33,8 +33,7 @@ It caught up each time, and no node had more than 336 MiB of its 512. With the s
 
 ## Seeds
 
-- **50000003616, 60000001127, 1060000000491 and 60000003523** failed the auditor's checks of older disks. In each the only evidence was the count of a run that wrote nothing, which a moved directory pardons by design.
-  The auditor now pardons it too. Tracing the second showed [a real loss](../bugs/former-disk-passes-for-intact.md) that no seed had reached.
+- **50000003616, 60000001127, 1060000000491 and 60000003523** were [a mistake of the auditor](../bugs/older-disk-passes-unnoticed.md). Tracing the second showed [a real loss](../bugs/former-disk-passes-for-intact.md) that no seed had reached.
 - **50000003722** is a stall. A begin that never committed was only on a disk that answered the restore and was then wiped. The log stays read-only, and asks for `accept-loss`.
   The first round had stored that segment as the last, and later rounds could neither find its description nor set it aside. It is not fixed. The seed now takes another course, and four scenarios of that shape did not bring the stall back.
 - **101914** stays [open](../bugs/restore-question-flickers.md). Its two nodes take turns to store a chain, each without the other's answer, and only one of them asks the question.

@@ -49,13 +49,8 @@ func TestEverySeedThatHasFailed(t *testing.T) {
 		require.NoError(t, lines.Decode(&failed))
 		t.Run(fmt.Sprint(failed.Seed), func(t *testing.T) {
 			t.Parallel()
-			switch failed.Seed {
-			case 101914:
+			if failed.Seed == 101914 {
 				if knownbug.Sometimes(t, "restore-question-flickers") {
-					return
-				}
-			case 60000001127, 60000003523, 1060000000491:
-				if knownbug.Sometimes(t, "older-disk-passes-unnoticed") {
 					return
 				}
 			}
