@@ -191,6 +191,10 @@ func (e *evidence) replaced(name string) bool {
 		if known := found.manifest.diskOf(name); known == 0 || known == disk {
 			continue
 		}
+		missed := func(restore uint64) bool { return !slices.Contains(found.manifest.served(), restore) }
+		if latest := e.answered[name].manifest.Logs; slices.ContainsFunc(latest, func(r LogRecord) bool { return r.Store != 0 && missed(r.Store) }) {
+			continue // Its word is from before a restore in which this disk has served.
+		}
 		seconded := false
 		for other, theirs := range e.answered {
 			seconded = seconded || found.manifest.diskOf(other) == theirs.disk && theirs.manifest.diskOf(name) == disk

@@ -9,6 +9,7 @@ Found by a model tracing a seed, a loss. **Fixed.**
   The other manifests named each node's disk only with [an operator's own etcd](emptied-nodes-pass-for-intact.md).
 - **Fix.** Manifests now name each node's disk with any store, and a disk that another node knows to have been replaced counts as missing.
   That alone failed if the former disk rejoined before the store was lost, since the others then recorded it. So each run also holds its manifest's claim against the chains once, and withdraws it if they count on another disk.
+- **A bug of the fix.** In story 18 of `test/restores`, a disk from before the last restore made two intact nodes count as lost. The word of a node no longer counts against a disk that has served in a restore which that node missed.
 - **Test.** `TestARestoreDoesNotTakeAFormerDiskForTheOneThatReplacedIt`, in `test/sim`, has a case for each half. `TestARestoreCountsADiskThatHadBeenReplacedAsLost` is in `test/e2e`.
 - **Cost.** A node whose disk was replaced while another node of the restore was down counts as missing, if no third node that has kept its disk takes part.
 - **What is left.** A node saves its manifest as soon as it hears of a new disk, but that disk does not wait for this before it takes copies, as a new node does.
