@@ -13,7 +13,7 @@ All but three nodes were stopped for the first 10 ms of an append. All were kill
 | Half upgraded, with the sequencer or the outside witnesses on 0.2.1 | The same |
 | Half upgraded, with all three replicas on 0.2.1 | **Lost**, as in 0.2.1 |
 
-In most of these runs the log then waited for an operator, and was not read back.
+Once the absent node was back, three of these runs read the entry. In the others the log stayed unreadable. One was looked into: two of its three replicas had lost data, the entry was on the third, and `accept-loss` offered to save it to a file.
 
 The worst append, in ms, of 1,500 a second, while nodes outside the segment failed. Each is of one run, in which calm spells reached 40 to 140 ms.
 
@@ -27,6 +27,8 @@ The worst append, in ms, of 1,500 a second, while nodes outside the segment fail
 ## Recorded clients
 
 Two runs mixed 152 swaps with kills, pauses, cuts, wipes and rollbacks, on five nodes and on six in zones. Their 1.2 million entries had nothing lost, repeated or out of order, and the checker found each fault that was planted in the record.
+
+Two shorter runs after the fix of the restore had the same result. In one, which shared its cores with three test suites, an append waited 4.3 s while a node was paused.
 
 A member of the `etcd` protocol was wiped five times under 3,000 appends a second. During the transfer its link was slow, it was frozen or killed, or the other members restarted in turn.
 It caught up each time, and no node had more than 336 MiB of its 512. With the sequencer cut from the nodes that had no copy, followers were at most 458 entries behind, of 6,000 a second.
