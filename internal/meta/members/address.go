@@ -32,10 +32,11 @@ func (h *Host) where(s etcd.Membership) string {
 	return s.Peer
 }
 
-// holds reports whether a membership is at a node, whose record may be behind its move.
-func (h *Host) holds(n metastore.Node, s etcd.Membership) bool {
-	return h.where(s) == h.Peer(cmp.Or(h.Address(n.Name), n.Address))
-}
+// peerOf returns the peer port of a node, whose record may be behind its move.
+func (h *Host) peerOf(n metastore.Node) string { return h.Peer(cmp.Or(h.Address(n.Name), n.Address)) }
+
+// holds reports whether a membership is at a node.
+func (h *Host) holds(n metastore.Node, s etcd.Membership) bool { return h.where(s) == h.peerOf(n) }
 
 // endpoints is [Endpoints] for where the members are now.
 func (h *Host) endpoints(memberships []etcd.Membership) []string {

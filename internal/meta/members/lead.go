@@ -176,7 +176,8 @@ func (h *Host) add(t *loop.Task, name string) error {
 	if n.State != metastore.Serving {
 		return fmt.Errorf("%s has begun to retire", name)
 	}
-	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.AddLearner(ctx, h.Peer(n.Address)) })
+	peer := h.peerOf(n) // A learner has no name until it starts, so only its address says whose it is.
+	err := t.Block(changeTimeout, func(ctx context.Context) error { return h.Client.AddLearner(ctx, peer) })
 	if err == nil {
 		h.Logger.Info("added a "+h.Kind.Member+", as a learner", "member", name)
 	}
