@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -83,4 +84,25 @@ func TestAClusterComesBackAtOtherAddresses(t *testing.T) {
 	findThrough(nodes[0], nodes[1].Endpoint)
 	require.NoError(t, nodes[0].Start())
 	requireService("with a new member")
+}
+
+// Each disk finds all its witnesses at other addresses than it remembers, while the new store is still growing.
+func TestARestoreOntoOtherAddressesServesAgain(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 5})
+	c.createLog(t, "orders", on("n1", "n2", "n3"), "before")
+	c.awaitAllHealthy(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.command(t).ok("metadata", "backup", backup)
+
+	c.Kill()
+	first := localtest.Ports(t)
+	for i, p := range c.Nodes() {
+		p.MoveTo(first + 10*i)
+	}
+	c.restore(t, c.Nodes(), backup)
+	c.client = dial(t, c.Endpoints())
+	c.awaitAllHealthy(t)
+	requireAppend(t, c.client.Log("orders"), "after", 1)
+	c.requireAgreement(t, "orders", []string{"before", "after"})
 }

@@ -44,14 +44,14 @@ func (l *State) settleArrivals() {
 	maps.DeleteFunc(l.arrivals, func(_ string, since uint64) bool { return l.Witnessed(since) })
 }
 
-// onlyArrivalsKeep reports whether enough witnesses keep a count from after the last arrival, but
-// only if the arrivals are among them.
-func (l *State) onlyArrivalsKeep() bool {
+// onlyArrivalsKeep reports whether enough of some witnesses keep a count from after the last arrival,
+// while that arrival still counts for nothing.
+func (l *State) onlyArrivalsKeep(witnesses Witnesses) bool {
 	if len(l.arrivals) == 0 {
 		return false
 	}
 	since, keeping := slices.Max(slices.Collect(maps.Values(l.arrivals))), 0
-	for name, disk := range l.witnesses {
+	for name, disk := range witnesses {
 		if kept := l.kept[name]; kept.disk == disk && kept.count >= since {
 			keeping++
 		}
