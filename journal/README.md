@@ -615,7 +615,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A connection that is evicted on its way to a poller stays open](bugs/eviction-before-adoption.md) | Found by a tester, a leak | Fixed |
 | [On starved machines, a follower that is behind gets less than the log's rate](bugs/claims-starve-on-busy-machines.md) | Found by the recorder, a broken promise | Fixed |
 | [Replicas witness each other, so a commit may rest on three nodes](bugs/replicas-witness-each-other.md) | Found by a model reviewing the commit rules, a loss | Fixed |
-| [A disk that had been replaced is put back, and a restore takes it for intact](bugs/former-disk-passes-for-intact.md) | Found by a model tracing a seed, a loss | Fixed |
+| [A disk that had been replaced is put back, and a restore takes it for intact](bugs/former-disk-passes-for-intact.md) | Found by a model tracing a seed, a loss | **Partly fixed** |
 | [By default, two disks that lose their last write drop an acknowledged entry](bugs/fast-rule-by-default.md) | Found by a model testing the log, a loss | Fixed |
 | [A client whose attempt at a spare fails stays at a frozen node](bugs/failed-turn-strands-call.md) | Found by a test that failed now and then, a stall | Fixed |
 | [A test of resumed reads races on its own flag](bugs/test-races-on-its-flag.md) | Found by the race detector, a mistake in a test | Fixed |

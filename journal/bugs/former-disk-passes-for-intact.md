@@ -1,6 +1,6 @@
 # A disk that had been replaced is put back, and a restore takes it for intact
 
-Found by a model tracing a seed, a loss. **Fixed.**
+Found by a model tracing a seed, a loss. **Partly fixed.**
 
 - **How it showed.** In seed 60000001127 a node came to a restore with a disk that it had given up two disks earlier, and the restore counted no machine as missing.
   Nothing was lost there, but a scenario then lost an acknowledged entry. The last segment had batches only on that node's later disk and on an absent node.
@@ -12,6 +12,12 @@ Found by a model tracing a seed, a loss. **Fixed.**
 - **A bug of the fix.** In story 18 of `test/restores`, a disk from before the last restore made two intact nodes count as lost. The word of a node no longer counts against a disk that has served in a restore which that node missed.
 - **Test.** `TestARestoreDoesNotTakeAFormerDiskForTheOneThatReplacedIt`, in `test/sim`, has a case for each half. `TestARestoreCountsADiskThatHadBeenReplacedAsLost` is in `test/e2e`.
 - **Cost.** A node whose disk was replaced while another node of the restore was down counts as missing, if no third node that has kept its disk takes part.
-- **What is left.** A node saves its manifest as soon as it hears of a new disk, but that disk does not wait for this before it takes copies, as a new node does.
-  So a restore can still be misled if no other node that answers has saved its manifest in the whole life of the later disk.
-  The same holds if the store is lost between the former disk's rejoining and its first manifest.
+- **What is left.** A second model forced three cases on five nodes, and each loses the last segment, although [the guarantees](../../docs/guarantees.md#restores) say that the log waits.
+  Each needs the store lost, a former disk put back, another node absent, and a last segment that no answering disk names. `TestARestoreDoesNotTakeAFormerDiskForIntactWhenManifestsLag` is marked.
+  - No answering node has saved its manifest in the later disk's life. That disk does not wait for this before it takes copies, as a new node does.
+  - Just one answering node has not, and the others have recorded no later segment than the former disk has. The one that lags seconds the former disk, since nothing says which disk came first.
+  - The former disk has rejoined, and the store is lost before that disk has saved a manifest.
+
+  By reading, there is a fourth. A node's word is dropped if it missed a restore in which the former disk served, even if it joined after a later restore.
+- **What held.** In the simulator, on three to five nodes, the rule cost nothing after disks were replaced long ago, with a backup from before that, or in a second restore.
+  With a node down during the replacement it cost nothing either, but for the case under "Cost". That was reached on four nodes, with two disks replaced and one node absent.
