@@ -235,6 +235,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Repeated changes, inherited fences and the fast rule, attacked](runs/repeated-changes-attacked.md) | A proxy that repeats every request, logs that are made again, and upgrades with many logs |
 | [Ages, accepted losses and hidden forks, attacked](runs/ages-losses-and-forks-attacked.md) | Wrong clocks through restarts, restores and upgrades, losses under load, and readers after many restores |
 | [The third witness, transfers of etcd's database and five seeds, attacked](runs/third-witness-attacked.md) | Forced choices of witnesses on real processes, what their faults cost, and recorded clients |
+| [The headline, after the fixes that require proof](runs/headline-with-proofs.md) | 60,000 clients beside 0.2.1, three runs each |
 | [Moved disks and restore IDs, attacked](runs/moves-and-restore-ids-attacked.md) | Two sites that start each other's machines, moves in turn, and restores with wrong or missing IDs |
 | [The fixes for Kubernetes, and the testers' own fixes, attacked](runs/pods-and-later-fixes-attacked.md) | Pods that die, retire and return, clients behind balancers, and nodes that move |
 | [The scheduler and the moved tests, checked](runs/test-suite-checked.md) | The checks before and after, planted bugs, and one test that a simulated clock had weakened |

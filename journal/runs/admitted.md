@@ -112,6 +112,10 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
+- **Seen by the recorder, on a line of work after 0.2.1 that was not kept.** In `quotas` a node crashed, and in `slow-disks` a node kept reporting a hung fsync. Neither's evidence is left, and nobody knows whether 0.2.1 has them.
+- **Seen once, under the race detector on a swamped machine.** In `TestEntriesThatReturnAfterAnAcceptedLossCanBeSavedUntilTheyArePurged`, `accept-loss` on `etcd` was refused for a minute, just after a learner had been added and removed. The test now logs the refusal, and eight more runs passed.
+- **Seen once, as the disk filled.** The late swap of `TestASwapOrMigrationThatWasGivenUpUndoesNoLaterOne` got `UNKNOWN`, where the test expects `STALE`.
+- **Seen once, in seed 50000003722 with `-restores 1`.** The only disk with an uncommitted begin was wiped during a restore, and the log stayed read-only. The seed now takes another course, and four scenarios did not reproduce it.
 - **Seen in eight runs of nine, with no control.** A new cluster whose initial members run both 0.2.0 and this release is not founded. An upgrade is not affected.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, in story 18 of `test/restores`, on a busy machine.** It failed in its last restore, after a log had gone on, apparently in a wait of two minutes. Its message was not kept, and 14 later runs passed.
