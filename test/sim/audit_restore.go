@@ -60,6 +60,26 @@ func (m *machine) isRefutedBy(witness *machine) bool {
 	return own.Verdict(vouch.Group{}).Refuted
 }
 
+// idleCheck returns the check that follows each save of a run's counter. [machine.isRefutedBy] pardons idle counts on
+// the product's word, so this holds that word against the disk: no count that is made after a write may be idle.
+func (m *machine) idleCheck(n *node, writes func() uint64) func() {
+	var atFirstSave *uint64
+	var hadWritten bool // by the last save, and so before this one's count was made
+	return func() {
+		if hadWritten && m.node == n {
+			record, err := vouch.Parse(m.counter)
+			must(err)
+			if record.Idle() {
+				m.w.violate("%s has written, and its count says that it is idle", m.name)
+			}
+		}
+		if atFirstSave == nil {
+			atFirstSave = new(writes())
+		}
+		hadWritten = writes() > *atFirstSave
+	}
+}
+
 // chains are the store's or, until a restore has found a log, the lost store's.
 func (a *auditor) chains() []*chain.Chain {
 	if chains := a.truth.Chains(); len(chains) > 0 {

@@ -17,6 +17,9 @@ const (
 
 func (m Counter) idle() bool { return idleCounts <= m.Count && m.Count < activeCounts }
 
+// Idle reports whether the record's last count is of an idle incarnation.
+func (r Record) Idle() bool { return len(r.Own) > 0 && history(r.Own).current().idle() }
+
 // BeginIdle is called before the first [State.Record].
 func (l *State) BeginIdle() {
 	l.floor = idleCounts
