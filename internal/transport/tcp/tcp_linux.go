@@ -32,12 +32,26 @@ func GiveUpAfter(conn net.Conn, limit time.Duration) {
 	}
 }
 
+// trafficTries bounds how often [Traffic] looks at a socket whose queue keeps changing.
+const trafficTries = 16
+
 // Traffic returns how many bytes this process has read from a connection, and written to it.
 func Traffic(socket syscall.RawConn) (read, written int64, known bool) {
 	_ = socket.Control(func(fd uintptr) {
-		// In this order, bytes that move meanwhile make read too low and written too high.
+		// In this order, bytes that arrive meanwhile make read too low, which the next call corrects. But a caller
+		// may remember the highest written, so bytes that are acknowledged meanwhile must not be counted twice.
+		var (
+			info *unix.TCPInfo
+			err  error
+		)
 		unacknowledged, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		for range trafficTries {
+			before := unacknowledged
+			info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			if unacknowledged, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ); unacknowledged == before {
+				break
+			}
+		}
 		unread, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
 		known = err == nil
 		if known {
