@@ -154,7 +154,7 @@ func (r *Rebuilder) run(t *loop.Task) {
 	store.AwaitLoaded(t)
 	backoff := loop.Backoff{Min: minPause, Max: maxPause}
 	for began := t.Now(); store.Restoring(); {
-		r.news, r.failure = false, nil
+		r.news = false // The last round's failure stands until this one has ended, or it would come and go in status.
 		ahead := slices.IndexFunc(r.up(), func(p *health.Peer) bool { return p.Name == r.Name })
 		if ahead >= 0 && r.peers.Acquainted() && (r.hurried || t.Since(began) >= time.Duration(ahead)*turnEvery) {
 			r.begun++

@@ -21,6 +21,8 @@ Found by a model tracing a seed, a loss. **Partly fixed.**
   By reading, there is a fourth. A node's word is dropped if it missed a restore in which the former disk served, even if it joined after a later restore.
 - **A fix that was tried.** The store counted each node's changes of disk, the manifests recorded that count, and a new disk took no copies until a majority had recorded it.
   That closed the three cases, and passed the simulator's restore scenarios and 500 seeds with restores. It was left out, since it changes how every emptied node rejoins, and had run neither on real processes nor beside 0.2.1.
+- **An unfinished fix.** Count each node's changes of disk in the store and the manifests, take a disk for replaced if any manifest has a higher count from the same store, and let a new disk take no copies until a majority has recorded it.
+  A trial closed the second and third cases, refused the first one's swap, and passed the restore scenarios and 500 seeds with restores. It changes how every emptied node rejoins, 0.2.1 would drop its field, and the other tests had not run.
 - **What held.** In the simulator, on three to five nodes, the rule cost nothing after disks were replaced long ago, with a backup from before that, or in a second restore.
   With a node down during the replacement it cost nothing either, but for the case under "Cost". That was reached on four nodes, with two disks replaced and one node absent.
 - **The auditor.** To pass this seed it now pardons idle counts, as a moved directory does. That made it miss a planted bug, in which a run never ceases to be idle. So the simulator also checks that no idle count follows a write.

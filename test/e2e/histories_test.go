@@ -182,8 +182,12 @@ func TestAMachineThatMissedARestoreMakesTheNextWaitForItsParent(t *testing.T) {
 	c.startReady(t, c.Nodes()[:3])
 	c.awaitProblem(t, "and the other disks are of "+parent)
 
-	advice := regexp.MustCompile(`--from (\w+) to go on from the other disks`).FindStringSubmatch(fmt.Sprint(c.status(t).Problems))
-	require.NotNil(t, advice)
+	var advice []string
+	for range 100 { // The question stays while the nodes try again.
+		problems := fmt.Sprint(c.status(t).Problems)
+		advice = regexp.MustCompile(`--from (\w+) to go on from the other disks`).FindStringSubmatch(problems)
+		require.NotNil(t, advice, problems)
+	}
 	c.restore(t, c.Nodes(), "--from", advice[1])
 	require.Contains(t, c.history(t).AncestorIds, parent)
 	c.requireAgreement(t, "orders", []string{"first", "second"})
