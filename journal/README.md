@@ -346,6 +346,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Followers lag while the sequencer is cut from the stripe servers](bugs/stripe-server-cut-from-sequencer.md) | Found under load, a stall | Fixed |
 | [A connection that holds nothing is charged for bytes that it has sent](bugs/acknowledged-bytes-count-twice.md) | Found by a test that failed now and then, a wrong estimate | Fixed |
 | [Why a restore cannot go on comes and goes in status](bugs/rebuild-failure-comes-and-goes.md) | Found by a test that failed now and then, a misleading status | Fixed |
+| [Overlong hellos can take a gigabyte of a replica's memory](bugs/long-hellos-fill-replica.md) | Found by a test that failed now and then, a broken bound | Fixed |
 | [A lost or trimmed position hides a fork](bugs/gap-hides-fork.md) | Found by a tester, a wrong answer | Fixed |
 | [A trimmed copy tells a reader of its source of a fork that never was](bugs/trimmed-copy-says-forked.md) | Found by a model testing standbys, a wrong answer | Fixed |
 | [0.2.0 serves wrong entries from a newer archive](bugs/old-build-misreads-archive.md) | Found by a model testing a fix, a wrong answer | Fixed |

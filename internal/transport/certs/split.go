@@ -25,12 +25,12 @@ func (id *Identity) Split(l net.Listener) (forHTTP, forGRPC net.Listener, serve 
 	return forHTTP, port.Match(cmux.Any()), port.Serve
 }
 
-// All that is read to choose between the two is kept. A ClientHello takes about 2 KiB, but can be padded to megabytes with records that TLS ignores.
-const maxHelloBytes = 32 << 10
-
 // offersHTTP1 reads a TLS ClientHello. Only gRPC offers h2 without HTTP/1.1.
+//
+// All that it reads is kept until the connection's turn for a handshake, and a ClientHello can be
+// padded to megabytes. So it reads no more than that handshake would accept.
 func offersHTTP1(from io.Reader) (offers bool) {
-	_ = tls.Server(overheard{from: io.LimitReader(from, maxHelloBytes)}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	_ = tls.Server(overheard{from: io.LimitReader(from, maxHandshakeBytes)}, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		offers = !slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, "http/1.1")
 		return nil, errors.New("that is all that was wanted")
 	}}).Handshake()
