@@ -36,7 +36,7 @@ PARALLEL ?= $(shell echo $$(( ($$(tools/cores.sh) + 3) / 4 )))
 TIMEOUT  := $(shell echo $$(( 30 + 240 / $(PARALLEL) )))m
 
 # These modules have dependencies that the binary does without. The test rigs are one too, in test/.
-MODULES := replica/raftfsm examples/pebblekv examples/raftloglet
+MODULES := examples/pebblekv examples/raftloglet
 # These tools are the project's own code, which lint checks too. Two of them are for Linux.
 RIGS    := tools/alerts $(if $(filter Linux,$(shell uname)),tools/diskrig tools/squeezefs)
 
@@ -68,7 +68,7 @@ suite: $(if $(filter-out test,$(TIERS)),tools)
 	@$(SUITE) $(if $(filter test-costs,$(TIERS)),-measure) -run '$(value RUN)' $(TIERS)
 
 tools: ## Install the system packages that 'make test-all' needs. With INSTALL=no, they are only listed.
-	@echo "The checks build pinned Go tools into Go's cache (etcd, buf, staticcheck and a rule checker), and put Python packages in python/.venv and crates in cargo's cache."
+	@echo "The checks build pinned Go tools into Go's cache (etcd, buf, staticcheck and a rule checker), and put Python packages in python/.venv, crates in cargo's cache and jars in Maven's."
 	@tools/install.sh gcc libc6-dev chromium curl elfutils jq iproute2 nftables spin python3 python3-venv
 
 go-tools:
@@ -96,8 +96,8 @@ e2e: tools ## Test the binary from outside, with the race detector.
 rig-tests: tools ## Run the fixed stories of restores, and the tests of the rigs.
 	@$(SUITE) -run '^race test/(benchmarks|dbload|largelog|layers|restores|sim/planted|sizing|suite) ' test-all
 
-conformance: ## Check the Go, Python and Rust clients against real nodes under faults, or another client with DRIVER='COMMAND'.
-	$(if $(DRIVER),,for step in 'python/check.sh install' 'clients/rust/check.sh driver'; do $$step || [ $$? = 77 ] || exit 1; done)
+conformance: ## Check the Go, Python, Rust and Java clients against real nodes under faults, or another client with DRIVER='COMMAND'.
+	$(if $(DRIVER),,for step in 'python/check.sh install' 'clients/rust/check.sh driver' 'clients/java/check.sh driver'; do $$step || [ $$? = 77 ] || exit 1; done)
 	go -C test test -race -count 1 -parallel $$(( 2 * $(PARALLEL) )) -timeout $(TIMEOUT) ./conformance $(if $(DRIVER),-driver '$(DRIVER)') $(ARGS)
 
 e2e-plain: tools ## Run the tests from outside that bound waits and memory, without the race detector.
@@ -109,13 +109,14 @@ bin/switchyard-%:
 	cd $@.src && $(BUILD) -buildvcs=false -o $(CURDIR)/$@ ./cmd/switchyard
 	rm -r $@.src
 
-upgrade-from = go -C test test ./e2e -v -count 1 -parallel $(PARALLEL) -timeout $(TIMEOUT) -upgrade-from $(CURDIR)/bin/switchyard-$(1) -earlier-version $(2) -run 'AColdUpgrade|AnOlderBuildIsRefused|$(3)'
+upgrade-from = go -C test test ./e2e -v -count 1 -parallel $(PARALLEL) -timeout $(TIMEOUT) -previous $(CURDIR)/bin/switchyard-fcf9d654 \
+	-upgrade-from $(CURDIR)/bin/switchyard-$(1) -earlier-version $(2) -run 'AColdUpgrade|AnOlderBuildIsRefused|$(3)'
 
-upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 bin/switchyard-a9582569 bin/switchyard-fcf9d654 ## Upgrade from the earlier releases, which it builds from git: cold, and from all but the first also under load and back.
-	$(call upgrade-from,66ff66f,1,DoesNotJoinTheFirstRelease)
-	$(call upgrade-from,110b5a70,1,AnUpgradeCanBeUndone|ARollingUpgrade)
-	$(call upgrade-from,a9582569,2,AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad|AHalfUpgradedCluster|TheEarlierBuild)
-	$(call upgrade-from,fcf9d654,3,AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad)
+upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 bin/switchyard-a9582569 bin/switchyard-fcf9d654 ## Upgrade from the earlier releases, which it builds from git, by way of 0.2.1: cold, under load, and back.
+	$(call upgrade-from,fcf9d654,3,AnUpgradeCanBeUndone|ARollingUpgrade|AHalfUpgradedCluster|TheEarlierBuild|ThePreviousBuild|MayHaveOlderNodes|EarlierBuildsStored|OfAnEarlierRelease|IsCompressedOnlyOnce)
+	$(call upgrade-from,a9582569,2,AnOlderRelease|AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad|ARehearsalOfTheEarlierBuild)
+	$(call upgrade-from,110b5a70,1,AnOlderRelease|AnUpgradeCanBeUndone|ARollingUpgrade)
+	$(call upgrade-from,66ff66f,1,AnOlderRelease)
 
 scenarios: ## Run the simulator's scenario tests.
 	@$(SUITE) -run '^(plain|race) test/sim ' test-all
@@ -142,6 +143,12 @@ python: ## Check the Python client, against real clusters.
 
 rust: ## Check the Rust client and its example, against real clusters.
 	@$(SUITE) -run '^rust ' test-all
+
+java: ## Check the Java client and its README's program, against real clusters.
+	@$(SUITE) -run '^java ' test-all
+
+kafka-check: build ## Run kcat, Kafka's Java client and XTDB against the gateway, under faults. It needs kcat, jq and Maven; try ARGS=java.
+	test/kafka/check.sh $(ARGS)
 
 planted: rigs ## Plant bugs one at a time, and say which check catches each. Each takes minutes, and all of them many hours; try ARGS='-quick no-sync'.
 	bin/planted $(ARGS)
@@ -186,9 +193,10 @@ large-log: build rigs ## Hold 2 TB in memory on seven nodes, through a loss, a r
 	CGO_ENABLED=0 go build -C tools/squeezefs -o ../../bin/squeezefs .
 	bin/largelog $(ARGS)
 
-bench-interfaces: build rigs ## Measure Go, Rust, Python, HTTP and the command line side by side, as 'make bench' also does. Try ARGS='-rows Rust'.
+bench-interfaces: build rigs ## Measure Go, Rust, Java, Python, HTTP and the command line side by side, as 'make bench' also does. Try ARGS='-rows Rust'.
 	python/check.sh install
 	clients/rust/check.sh bench
+	clients/java/check.sh driver
 	bin/interfaces -out out $(ARGS)
 
 kestrel: build rigs ## Run the config database through swaps and failures at full load. Try ARGS='--scale 0.1'.
@@ -216,4 +224,4 @@ tidy: ## Tidy go.mod, and those of the modules that depend on this one. Run it a
 	@for module in . test $(MODULES) tools/kubernetes; do go -C $$module mod tidy || exit 1; done
 
 clean: ## Remove what was built.
-	rm -rf bin dist python/.venv clients/rust/target
+	rm -rf bin dist python/.venv clients/rust/target clients/java/target

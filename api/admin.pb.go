@@ -41,10 +41,12 @@ type Layout struct {
 	// of them that is well is its sequencer. While too few are well the log uses others, and
 	// afterwards it returns. False unpins the log, and without this field a swap keeps the pin.
 	Pin *bool `protobuf:"varint,6,opt,name=pin,proto3,oneof" json:"pin,omitempty"`
-	// The commit rule of quorum and striped. With "witnessed", every commit waits for the witnesses. With "fast", a batch commits once all
-	// its replicas have synced it, and witnesses are asked only if one is late. Acknowledged entries can then be lost unnoticed if a majority
-	// of the replicas lose their last writes together. By default witnessed for a new log, and unchanged in a swap.
-	Commit        string `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The commit rule of quorum and striped. With "fast", a batch commits once four nodes or more have synced it, and witnesses are asked
+	// only if one is late. With "witnessed", every commit waits for the witnesses. By default fast for a new log, and unchanged in a swap.
+	Commit string `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	// With "zstd", batches of entries are compressed once, for the disks, the links and the readers that ask. With "none" they are not.
+	// A swap keeps the setting unless it names one, and older segments stay as they are. "zstd" needs cluster version 4.
+	Compress      string `protobuf:"bytes,8,opt,name=compress,proto3" json:"compress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +126,13 @@ func (x *Layout) GetPin() bool {
 func (x *Layout) GetCommit() string {
 	if x != nil {
 		return x.Commit
+	}
+	return ""
+}
+
+func (x *Layout) GetCompress() string {
+	if x != nil {
+		return x.Compress
 	}
 	return ""
 }
@@ -1122,7 +1131,9 @@ type Segment struct {
 	Unconfirmed bool `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Set if a restore has not found this segment, or the one after it. Its start and end are then not its own:
 	// they only keep the list free of gaps, so that AcceptLoss can name what is missing.
-	Provisional   bool `protobuf:"varint,22,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,22,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The nodes that keep a fourth copy of an open segment's latest batches, under the fast commit rule.
+	Holders       []string `protobuf:"bytes,23,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1285,13 @@ func (x *Segment) GetProvisional() bool {
 		return x.Provisional
 	}
 	return false
+}
+
+func (x *Segment) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
 }
 
 // These choose the logs to list, as for ListLogs. The rest of the answer is about all logs.
@@ -1627,6 +1645,8 @@ type NodeStatus struct {
 	DrainedUntil *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=drained_until,json=drainedUntil,proto3" json:"drained_until,omitempty"`
 	// How many of the logs that the caller may see have their sequencer here.
 	SequencedLogs uint64 `protobuf:"varint,30,opt,name=sequenced_logs,json=sequencedLogs,proto3" json:"sequenced_logs,omitempty"`
+	// Set if it only votes and witnesses, and takes no segments or clients.
+	Witness       bool `protobuf:"varint,31,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1745,12 +1765,17 @@ func (x *NodeStatus) GetSequencedLogs() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
+}
+
 type ConfirmUpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It gives the caller's word that no node will have to go back. See Error.UNCONFIRMED.
 	Confirmed bool `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	// The logs that are to keep the fast commit rule. Before the version rises, all others are swapped to the default.
-	KeepFast []string `protobuf:"bytes,2,rep,name=keep_fast,json=keepFast,proto3" json:"keep_fast,omitempty"`
 	// Without it, a copy of a request that was refused may be carried out once every node is ready.
 	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1792,13 +1817,6 @@ func (x *ConfirmUpgradeRequest) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
-}
-
-func (x *ConfirmUpgradeRequest) GetKeepFast() []string {
-	if x != nil {
-		return x.KeepFast
-	}
-	return nil
 }
 
 func (x *ConfirmUpgradeRequest) GetAttempt() *Attempt {
@@ -1909,7 +1927,9 @@ func (x *VouchNodeRequest) GetRun() uint64 {
 type VouchNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the request only asked, the node's present run.
-	Run           uint64 `protobuf:"varint,20,opt,name=run,proto3" json:"run,omitempty"`
+	Run uint64 `protobuf:"varint,20,opt,name=run,proto3" json:"run,omitempty"`
+	// If the request only asked, whether the node has a new address. To vouch for it is then also to say that its old machine is off.
+	Moved         bool `protobuf:"varint,21,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1949,6 +1969,13 @@ func (x *VouchNodeResponse) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *VouchNodeResponse) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
 }
 
 type BackupMetadataRequest struct {
@@ -4180,7 +4207,7 @@ var File_switchyard_v1_admin_proto protoreflect.FileDescriptor
 
 const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17switchyard/v1/log.proto\"\xcc\x01\n" +
+	"\x19switchyard/v1/admin.proto\x12\rswitchyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17switchyard/v1/log.proto\"\xe8\x01\n" +
 	"\x06Layout\x12\x1a\n" +
 	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
@@ -4188,7 +4215,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x12#\n" +
 	"\rsegment_bytes\x18\x05 \x01(\x04R\fsegmentBytes\x12\x15\n" +
 	"\x03pin\x18\x06 \x01(\bH\x00R\x03pin\x88\x01\x01\x12\x16\n" +
-	"\x06commit\x18\a \x01(\tR\x06commitB\x06\n" +
+	"\x06commit\x18\a \x01(\tR\x06commit\x12\x1a\n" +
+	"\bcompress\x18\b \x01(\tR\bcompressB\x06\n" +
 	"\x04_pin\"\xf1\x01\n" +
 	"\x10CreateLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
@@ -4279,7 +4307,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\bsegments\x18\x01 \x01(\x04R\bsegments\x12:\n" +
 	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12%\n" +
-	"\x0earchived_bytes\x18\x04 \x01(\x04R\rarchivedBytes\"\x84\x04\n" +
+	"\x0earchived_bytes\x18\x04 \x01(\x04R\rarchivedBytes\"\x9e\x04\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x15\n" +
@@ -4298,7 +4326,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06moving\x18\x0e \x01(\bR\x06moving\x12\x16\n" +
 	"\x06mirror\x18\x14 \x01(\tR\x06mirror\x12 \n" +
 	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12 \n" +
-	"\vprovisional\x18\x16 \x01(\bR\vprovisionalB\x06\n" +
+	"\vprovisional\x18\x16 \x01(\bR\vprovisional\x12\x18\n" +
+	"\aholders\x18\x17 \x03(\tR\aholdersB\x06\n" +
 	"\x04_end\"m\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
@@ -4328,7 +4357,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05scope\x18\x03 \x01(\tR\x05scope\x12\x1a\n" +
 	"\bsubjects\x18\x04 \x03(\tR\bsubjects\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x16\n" +
-	"\x06action\x18\x06 \x01(\tR\x06action\"\xa1\x03\n" +
+	"\x06action\x18\x06 \x01(\tR\x06action\"\xbb\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -4346,19 +4375,20 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05fsync\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05fsync\x12?\n" +
 	"\rdrained_until\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\fdrainedUntil\x12%\n" +
-	"\x0esequenced_logs\x18\x1e \x01(\x04R\rsequencedLogs\"\x84\x01\n" +
+	"\x0esequenced_logs\x18\x1e \x01(\x04R\rsequencedLogs\x12\x18\n" +
+	"\awitness\x18\x1f \x01(\bR\awitness\"g\n" +
 	"\x15ConfirmUpgradeRequest\x12\x1c\n" +
-	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x12\x1b\n" +
-	"\tkeep_fast\x18\x02 \x03(\tR\bkeepFast\x120\n" +
+	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"A\n" +
 	"\x16ConfirmUpgradeResponse\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"E\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x15\n" +
 	"\x03run\x18\x14 \x01(\x04H\x00R\x03run\x88\x01\x01B\x06\n" +
-	"\x04_run\"%\n" +
+	"\x04_run\";\n" +
 	"\x11VouchNodeResponse\x12\x10\n" +
-	"\x03run\x18\x14 \x01(\x04R\x03run\"6\n" +
+	"\x03run\x18\x14 \x01(\x04R\x03run\x12\x14\n" +
+	"\x05moved\x18\x15 \x01(\bR\x05moved\"6\n" +
 	"\x15BackupMetadataRequest\x12\x1d\n" +
 	"\n" +
 	"store_lost\x18\x01 \x01(\bR\tstoreLost\",\n" +

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 )
@@ -13,6 +14,13 @@ const SnapshotsCursor = "snapshots"
 func GuardsSnapshots(cursor string) bool {
 	name, _, _ := strings.Cut(cursor, ".")
 	return name == SnapshotsCursor
+}
+
+// CopierCursors begins the name of each cursor that a principal's copiers set.
+func CopierCursors(principal string) string {
+	// A node's certificate acts as node:NAME, which no cursor can be named for. Any node may continue another's copy.
+	principal, _, _ = strings.Cut(cmp.Or(principal, "log"), ":")
+	return principal + ".copy-"
 }
 
 const anyOwnCursor = ".SOMETHING"

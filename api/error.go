@@ -42,6 +42,10 @@ const (
 	MaxDedupBytes = 64 << 20
 )
 
+// NeedsOperator begins the message of a retryable error if no node will serve until an operator
+// acts. The rest names the remedy. A client that gives up reports that in place of its other failures.
+const NeedsOperator = "an operator is needed: "
+
 // maxErrorBytes bounds an error's message, which may quote a request and is kept until the caller reads it.
 const maxErrorBytes = 4 << 10
 

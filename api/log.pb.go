@@ -163,7 +163,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{39, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -271,7 +271,11 @@ type Batch struct {
 	EntriesEach uint32 `protobuf:"varint,6,opt,name=entries_each,json=entriesEach,proto3" json:"entries_each,omitempty"`
 	// With entries_each: no other attempt at this batch may have landed, so the client could still send its callers'
 	// batches apart. It is then refused if it would cross a quota of bytes stored. See Error.at_stored_quota.
-	Divisible     bool `protobuf:"varint,7,opt,name=divisible,proto3" json:"divisible,omitempty"`
+	Divisible bool `protobuf:"varint,7,opt,name=divisible,proto3" json:"divisible,omitempty"`
+	// One for each entry, or none if all are 0. Readers can ask for the entries of some tags. They need cluster version 4.
+	// A batch that has them must add 2^30 to entries_each, so that a node too old to keep them refuses the batch.
+	// Each tag beyond the first 4,096 counts eight bytes towards the 1 MiB.
+	Tags          []uint64 `protobuf:"fixed64,8,rep,packed,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +357,13 @@ func (x *Batch) GetDivisible() bool {
 		return x.Divisible
 	}
 	return false
+}
+
+func (x *Batch) GetTags() []uint64 {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
 }
 
 type AppendRequest struct {
@@ -512,8 +523,13 @@ type AppendStreamRequest struct {
 	// A proxy may repeat a stream, and what a node says of one copy does not hold for another. So if TailResponse has binds_streams,
 	// send a first request with bind and no batches, wait for the response that has a stream_id, and give that in the next request.
 	// A copy of the stream has another ID, and ends there with UNKNOWN. So each batch that is sent is then a single attempt.
-	Bind          bool   `protobuf:"varint,22,opt,name=bind,proto3" json:"bind,omitempty"`
-	StreamId      uint64 `protobuf:"fixed64,23,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// Batches that may have landed already need not wait, and can go in the request that has bind.
+	Bind     bool   `protobuf:"varint,22,opt,name=bind,proto3" json:"bind,omitempty"`
+	StreamId uint64 `protobuf:"fixed64,23,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// The request's one batch has the highest sequence number, and only asks whether an accepted loss has made the log forget
+	// the writer. A busy node then need not ask the sequencer: an outcome without an error says that none had, a second before.
+	// Set it only if the writer has appended, or taken its epoch, within the last minute.
+	OnlyAsks      bool `protobuf:"varint,24,opt,name=only_asks,json=onlyAsks,proto3" json:"only_asks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,10 +620,17 @@ func (x *AppendStreamRequest) GetStreamId() uint64 {
 	return 0
 }
 
+func (x *AppendStreamRequest) GetOnlyAsks() bool {
+	if x != nil {
+		return x.OnlyAsks
+	}
+	return false
+}
+
 type AppendStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answers to the oldest unanswered batches. While any is unanswered, a
-	// response comes at least once a second, empty if need be.
+	// response comes at least once a second, empty if need be, and at once after a request without batches.
 	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Where the log's sequencer is, sent when that changes. A heavy writer saves a
 	// hop by going there.
@@ -710,7 +733,10 @@ type Routing struct {
 	// or for one of these endpoints that WatchNode says is in touch.
 	// It is repeated in each empty response for as long as it holds. A node whose
 	// link holds up the log's appends also says it about once a second in other responses.
-	Leave         bool `protobuf:"varint,2,opt,name=leave,proto3" json:"leave,omitempty"`
+	Leave bool `protobuf:"varint,2,opt,name=leave,proto3" json:"leave,omitempty"`
+	// This node is busy as a sequencer, and the others have room. A light client that has a spare does
+	// it a favour by asking that, and moving there if it is serving. The client may just as well stay.
+	UseSpare      bool `protobuf:"varint,3,opt,name=use_spare,json=useSpare,proto3" json:"use_spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +781,13 @@ func (x *Routing) GetEndpoints() []string {
 func (x *Routing) GetLeave() bool {
 	if x != nil {
 		return x.Leave
+	}
+	return false
+}
+
+func (x *Routing) GetUseSpare() bool {
+	if x != nil {
+		return x.UseSpare
 	}
 	return false
 }
@@ -1014,8 +1047,17 @@ type ReadRequest struct {
 	// To resume a read, the segment_id that came with the entry before `from`. The read fails with FORKED
 	// unless this log has that very entry. Zero checks nothing, and only asks for segment_id in the responses.
 	AfterSegmentId *uint64 `protobuf:"varint,20,opt,name=after_segment_id,json=afterSegmentId,proto3,oneof" json:"after_segment_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Send only the entries that have one of these tags, of which there may be 4,096. An entry without a tag has 0. Limit then counts
+	// those entries, and last can only be 0. A node too old to filter shows itself by a response without `next`.
+	// A follower of a heavy log is advised to use stripes, whose requests name the same tags. A share then covers only its own batches.
+	Tags []uint64 `protobuf:"fixed64,11,rep,packed,name=tags,proto3" json:"tags,omitempty"`
+	// The reader is given tags in any case. Without this it may be an older build's copier, which would drop them. So if it has
+	// after_segment_id, and its principal has a copier's cursor on the log, the read fails with INVALID at the first entry that has one.
+	KnowsTags bool `protobuf:"varint,12,opt,name=knows_tags,json=knowsTags,proto3" json:"knows_tags,omitempty"`
+	// The reader understands ReadResponse.pieces, and so can be sent entries that are compressed.
+	AcceptsZstd   bool `protobuf:"varint,13,opt,name=accepts_zstd,json=acceptsZstd,proto3" json:"accepts_zstd,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -1125,6 +1167,27 @@ func (x *ReadRequest) GetAfterSegmentId() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetTags() []uint64 {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetKnowsTags() bool {
+	if x != nil {
+		return x.KnowsTags
+	}
+	return false
+}
+
+func (x *ReadRequest) GetAcceptsZstd() bool {
+	if x != nil {
+		return x.AcceptsZstd
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in the first response, which comes at once and says where reading
@@ -1149,7 +1212,18 @@ type ReadResponse struct {
 	// ever, even if a restore gives the position out again.
 	SegmentId uint64 `protobuf:"varint,20,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	// Sent when it changes. A read that does not follow has it only while it is kept waiting.
-	Routing       *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
+	Routing *Routing `protobuf:"bytes,16,opt,name=routing,proto3" json:"routing,omitempty"`
+	// One for each entry, or none if all are 0.
+	Tags []uint64 `protobuf:"fixed64,11,rep,packed,name=tags,proto3" json:"tags,omitempty"`
+	// In every response of a read that names tags. The response has all the wanted entries from `position` to before `next`, and
+	// the following one begins there. It may have none: such responses come as the log grows, so the reader always knows how far it
+	// has got. If next is above position, segment_id is that of the entry before next. To resume, give those two.
+	Next *uint64 `protobuf:"varint,12,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// In such a read, the position of each entry. The spans describe just these entries.
+	Positions []uint64 `protobuf:"varint,13,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	// If the request had accepts_zstd, a response may have these in the place of `entries`. Its entries are then those of the pieces,
+	// in order, and all its other fields mean what they would. The plain sizes of its pieces add up to no more than a message may have.
+	Pieces        []*Piece `protobuf:"bytes,14,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1321,97 @@ func (x *ReadResponse) GetRouting() *Routing {
 	return nil
 }
 
+func (x *ReadResponse) GetTags() []uint64 {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetNext() uint64 {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetPieces() []*Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+// A Piece is consecutive entries of a response. It has either `entries` or `zstd`.
+type Piece struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// One zstd frame, with a checksum and no dictionary. It holds an encoded Piece that has only `entries`.
+	Zstd []byte `protobuf:"bytes,2,opt,name=zstd,proto3" json:"zstd,omitempty"`
+	// The size of that encoding. A frame that has any other is damaged, and a reader need never take more memory for it.
+	PlainSize     uint32 `protobuf:"varint,3,opt,name=plain_size,json=plainSize,proto3" json:"plain_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Piece) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Piece) GetZstd() []byte {
+	if x != nil {
+		return x.Zstd
+	}
+	return nil
+}
+
+func (x *Piece) GetPlainSize() uint32 {
+	if x != nil {
+		return x.PlainSize
+	}
+	return 0
+}
+
 // Stripes is advice to a reader that one connection or one node may be too slow for. It may ignore that.
 // Otherwise it makes several reads with `stripe` at once, and orders their entries by position. Readers that ask the same node
 // for the same entries share its work. The status of one such read says nothing of the entries before it.
@@ -1272,7 +1437,7 @@ type Stripes struct {
 
 func (x *Stripes) Reset() {
 	*x = Stripes{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1449,7 @@ func (x *Stripes) String() string {
 func (*Stripes) ProtoMessage() {}
 
 func (x *Stripes) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[12]
+	mi := &file_switchyard_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1462,7 @@ func (x *Stripes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stripes.ProtoReflect.Descriptor instead.
 func (*Stripes) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stripes) GetEntries() uint64 {
@@ -1357,7 +1522,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1534,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[13]
+	mi := &file_switchyard_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1547,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Share) GetBatches() uint64 {
@@ -1422,7 +1587,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1599,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[14]
+	mi := &file_switchyard_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1612,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Span) GetCount() uint32 {
@@ -1501,7 +1666,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1678,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[15]
+	mi := &file_switchyard_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1691,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TailRequest) GetLog() string {
@@ -1562,14 +1727,19 @@ type TailResponse struct {
 	// Set if the log was made as a copy of another.
 	Copy *CopyState `protobuf:"bytes,40,opt,name=copy,proto3" json:"copy,omitempty"`
 	// Every node answers AppendStreamRequest.bind. It is set from cluster version 4 on.
-	BindsStreams  bool `protobuf:"varint,22,opt,name=binds_streams,json=bindsStreams,proto3" json:"binds_streams,omitempty"`
+	BindsStreams bool `protobuf:"varint,22,opt,name=binds_streams,json=bindsStreams,proto3" json:"binds_streams,omitempty"`
+	// The plain size of about the last 256 MiB of a compressed log, over its stored size. It is zero
+	// if the log is not compressed, or has had no entries since its sequencer moved or restarted.
+	CompressionRatio float64 `protobuf:"fixed64,23,opt,name=compression_ratio,json=compressionRatio,proto3" json:"compression_ratio,omitempty"`
+	// The log's layout has compression.
+	Compressed    bool `protobuf:"varint,24,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1751,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[16]
+	mi := &file_switchyard_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1764,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TailResponse) GetTail() uint64 {
@@ -1688,6 +1858,20 @@ func (x *TailResponse) GetBindsStreams() bool {
 	return false
 }
 
+func (x *TailResponse) GetCompressionRatio() float64 {
+	if x != nil {
+		return x.CompressionRatio
+	}
+	return 0
+}
+
+func (x *TailResponse) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
+}
+
 // A Source is the log of which another is a copy.
 type Source struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1699,14 +1883,16 @@ type Source struct {
 	// The copy was made to follow its source, so no copier promotes it.
 	Follows bool `protobuf:"varint,5,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Up to 8 endpoints of the source's cluster, at which 'switchyard log promote' stops it. They are kept from cluster version 4.
-	Endpoints     []string `protobuf:"bytes,6,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Endpoints []string `protobuf:"bytes,6,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// The source is compressed. So is the copy, if its layout does not say and its cluster is at version 4. This field is not kept.
+	Compressed    bool `protobuf:"varint,7,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1904,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[17]
+	mi := &file_switchyard_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1917,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Source) GetClusterId() string {
@@ -1776,6 +1962,13 @@ func (x *Source) GetEndpoints() []string {
 	return nil
 }
 
+func (x *Source) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
+}
+
 // A CopyState says how far a copy has got. It is a standby until it is promoted: it takes imports, and appends get FORBIDDEN.
 type CopyState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1792,7 +1985,7 @@ type CopyState struct {
 
 func (x *CopyState) Reset() {
 	*x = CopyState{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1997,7 @@ func (x *CopyState) String() string {
 func (*CopyState) ProtoMessage() {}
 
 func (x *CopyState) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[18]
+	mi := &file_switchyard_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +2010,7 @@ func (x *CopyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyState.ProtoReflect.Descriptor instead.
 func (*CopyState) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopyState) GetSource() *Source {
@@ -1862,7 +2055,7 @@ type SourceReport struct {
 
 func (x *SourceReport) Reset() {
 	*x = SourceReport{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2067,7 @@ func (x *SourceReport) String() string {
 func (*SourceReport) ProtoMessage() {}
 
 func (x *SourceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[19]
+	mi := &file_switchyard_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2080,7 @@ func (x *SourceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReport.ProtoReflect.Descriptor instead.
 func (*SourceReport) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SourceReport) GetTail() uint64 {
@@ -1934,7 +2127,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2139,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[20]
+	mi := &file_switchyard_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2152,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportRequest) GetLog() string {
@@ -2014,13 +2207,15 @@ type Run struct {
 	// written only at the standby's tail, and only if the standby's last entry is from that segment.
 	SegmentId      uint64 `protobuf:"varint,8,opt,name=segment_id,json=segmentId,proto3" json:"segment_id,omitempty"`
 	AfterSegmentId uint64 `protobuf:"varint,9,opt,name=after_segment_id,json=afterSegmentId,proto3" json:"after_segment_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Batch. A run that has them must add 2^30 to batch_size.
+	Tags          []uint64 `protobuf:"fixed64,10,rep,packed,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2227,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[21]
+	mi := &file_switchyard_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2240,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Run) GetEntries() []byte {
@@ -2111,6 +2306,13 @@ func (x *Run) GetAfterSegmentId() uint64 {
 	return 0
 }
 
+func (x *Run) GetTags() []uint64 {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 // A Gap is positions whose loss was accepted in the source.
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2122,7 +2324,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2336,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[22]
+	mi := &file_switchyard_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2349,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Gap) GetFrom() uint64 {
@@ -2175,7 +2377,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2389,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[23]
+	mi := &file_switchyard_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2402,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportResponse) GetError() *Error {
@@ -2228,7 +2430,7 @@ type PromoteRequest struct {
 
 func (x *PromoteRequest) Reset() {
 	*x = PromoteRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2442,7 @@ func (x *PromoteRequest) String() string {
 func (*PromoteRequest) ProtoMessage() {}
 
 func (x *PromoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[24]
+	mi := &file_switchyard_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2455,7 @@ func (x *PromoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteRequest.ProtoReflect.Descriptor instead.
 func (*PromoteRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PromoteRequest) GetLog() string {
@@ -2301,7 +2503,7 @@ type PromoteResponse struct {
 
 func (x *PromoteResponse) Reset() {
 	*x = PromoteResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2515,7 @@ func (x *PromoteResponse) String() string {
 func (*PromoteResponse) ProtoMessage() {}
 
 func (x *PromoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[25]
+	mi := &file_switchyard_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2528,7 @@ func (x *PromoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteResponse.ProtoReflect.Descriptor instead.
 func (*PromoteResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PromoteResponse) GetPromotedAt() uint64 {
@@ -2353,7 +2555,7 @@ type ResetFenceRequest struct {
 
 func (x *ResetFenceRequest) Reset() {
 	*x = ResetFenceRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[26]
+	mi := &file_switchyard_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2567,7 @@ func (x *ResetFenceRequest) String() string {
 func (*ResetFenceRequest) ProtoMessage() {}
 
 func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[26]
+	mi := &file_switchyard_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2580,7 @@ func (x *ResetFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceRequest.ProtoReflect.Descriptor instead.
 func (*ResetFenceRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResetFenceRequest) GetLog() string {
@@ -2426,7 +2628,7 @@ type ResetFenceResponse struct {
 
 func (x *ResetFenceResponse) Reset() {
 	*x = ResetFenceResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[27]
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2640,7 @@ func (x *ResetFenceResponse) String() string {
 func (*ResetFenceResponse) ProtoMessage() {}
 
 func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[27]
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2653,7 @@ func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceResponse.ProtoReflect.Descriptor instead.
 func (*ResetFenceResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{27}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResetFenceResponse) GetGeneration() uint64 {
@@ -2470,7 +2672,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2684,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2697,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IdentifyRequest) GetLog() string {
@@ -2522,7 +2724,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	mi := &file_switchyard_v1_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2736,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	mi := &file_switchyard_v1_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2749,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IdentifyResponse) GetLogId() uint64 {
@@ -2586,7 +2788,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[30]
+	mi := &file_switchyard_v1_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2800,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[30]
+	mi := &file_switchyard_v1_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2813,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{31}
 }
 
 type GetRevisionResponse struct {
@@ -2621,14 +2823,16 @@ type GetRevisionResponse struct {
 	// As in TailResponse. It is empty from a node that is too old to hold a standby.
 	ClusterId string `protobuf:"bytes,40,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Who the caller is, if the cluster has access control.
-	Principal     string `protobuf:"bytes,41,opt,name=principal,proto3" json:"principal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Principal string `protobuf:"bytes,41,opt,name=principal,proto3" json:"principal,omitempty"`
+	// As in IdentifyResponse. It is zero from a node of release 0.2.1 or before, which would ignore Layout.compress.
+	ClusterVersion uint32 `protobuf:"varint,42,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[31]
+	mi := &file_switchyard_v1_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2844,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[31]
+	mi := &file_switchyard_v1_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2857,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{31}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRevisionResponse) GetRevision() uint64 {
@@ -2677,6 +2881,13 @@ func (x *GetRevisionResponse) GetPrincipal() string {
 	return ""
 }
 
+func (x *GetRevisionResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // An Attempt keeps a change from being made twice or late, as when a proxy repeats the request, or a
 // node is paused with it in its socket. A change that can destroy entries is INVALID without one.
 // Any other is then carried out whenever it arrives, like an append without a token.
@@ -2696,7 +2907,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[32]
+	mi := &file_switchyard_v1_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2919,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[32]
+	mi := &file_switchyard_v1_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2932,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{32}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Attempt) GetRevision() uint64 {
@@ -2760,7 +2971,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[33]
+	mi := &file_switchyard_v1_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2983,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[33]
+	mi := &file_switchyard_v1_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2996,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{33}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -2834,7 +3045,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[34]
+	mi := &file_switchyard_v1_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +3057,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[34]
+	mi := &file_switchyard_v1_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +3070,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{34}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -2886,7 +3097,7 @@ type SetCursorRequest struct {
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[35]
+	mi := &file_switchyard_v1_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3109,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[35]
+	mi := &file_switchyard_v1_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3122,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{35}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -2964,7 +3175,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[36]
+	mi := &file_switchyard_v1_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3187,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[36]
+	mi := &file_switchyard_v1_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3200,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{36}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{37}
 }
 
 type DeleteCursorRequest struct {
@@ -3005,7 +3216,7 @@ type DeleteCursorRequest struct {
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[37]
+	mi := &file_switchyard_v1_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3228,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[37]
+	mi := &file_switchyard_v1_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3241,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{37}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -3069,7 +3280,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[38]
+	mi := &file_switchyard_v1_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3292,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[38]
+	mi := &file_switchyard_v1_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3305,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{38}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{39}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -3127,7 +3338,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[39]
+	mi := &file_switchyard_v1_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3350,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[39]
+	mi := &file_switchyard_v1_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3363,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{39}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -3241,7 +3452,7 @@ type Error_Forgotten struct {
 
 func (x *Error_Forgotten) Reset() {
 	*x = Error_Forgotten{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[40]
+	mi := &file_switchyard_v1_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3464,7 @@ func (x *Error_Forgotten) String() string {
 func (*Error_Forgotten) ProtoMessage() {}
 
 func (x *Error_Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[40]
+	mi := &file_switchyard_v1_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3477,7 @@ func (x *Error_Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error_Forgotten.ProtoReflect.Descriptor instead.
 func (*Error_Forgotten) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{39, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *Error_Forgotten) GetPart() uint64 {
@@ -3300,7 +3511,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x18\n" +
 	"\areplays\x18\x04 \x01(\bR\areplaysB\b\n" +
-	"\x06_epoch\"\xfe\x01\n" +
+	"\x06_epoch\"\x92\x02\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +
@@ -3311,7 +3522,8 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04H\x01R\n" +
 	"generation\x88\x01\x01\x12!\n" +
 	"\fentries_each\x18\x06 \x01(\rR\ventriesEach\x12\x1c\n" +
-	"\tdivisible\x18\a \x01(\bR\tdivisibleB\x0e\n" +
+	"\tdivisible\x18\a \x01(\bR\tdivisible\x12\x12\n" +
+	"\x04tags\x18\b \x03(\x06R\x04tagsB\x0e\n" +
 	"\f_expect_tailB\r\n" +
 	"\v_generation\"\xff\x01\n" +
 	"\rAppendRequest\x12\x10\n" +
@@ -3323,7 +3535,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x10next_as_position\x18\x06 \x01(\bR\x0enextAsPositionB\x11\n" +
 	"\x0f_pipeline_start\",\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x9a\x02\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xb7\x02\n" +
 	"\x13AppendStreamRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12-\n" +
 	"\x06writer\x18\x02 \x01(\v2\x15.switchyard.v1.WriterR\x06writer\x12.\n" +
@@ -3332,17 +3544,19 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x0epipeline_start\x18\x06 \x01(\x04R\rpipelineStart\x12 \n" +
 	"\vindependent\x18\a \x01(\bR\vindependent\x12\x12\n" +
 	"\x04bind\x18\x16 \x01(\bR\x04bind\x12\x1b\n" +
-	"\tstream_id\x18\x17 \x01(\x06R\bstreamId\"\x8d\x02\n" +
+	"\tstream_id\x18\x17 \x01(\x06R\bstreamId\x12\x1b\n" +
+	"\tonly_asks\x18\x18 \x01(\bR\bonlyAsks\"\x8d\x02\n" +
 	"\x14AppendStreamResponse\x122\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x16.switchyard.v1.OutcomeR\boutcomes\x12-\n" +
 	"\x12sequencer_endpoint\x18\x02 \x01(\tR\x11sequencerEndpoint\x12)\n" +
 	"\x10standby_endpoint\x18\x03 \x01(\tR\x0fstandbyEndpoint\x12\x18\n" +
 	"\acrowded\x18\x04 \x01(\bR\acrowded\x120\n" +
 	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\arouting\x12\x1b\n" +
-	"\tstream_id\x18\x16 \x01(\x06R\bstreamId\"=\n" +
+	"\tstream_id\x18\x16 \x01(\x06R\bstreamId\"Z\n" +
 	"\aRouting\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x14\n" +
-	"\x05leave\x18\x02 \x01(\bR\x05leave\"&\n" +
+	"\x05leave\x18\x02 \x01(\bR\x05leave\x12\x1b\n" +
+	"\tuse_spare\x18\x03 \x01(\bR\buseSpare\"&\n" +
 	"\x10WatchNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\xb5\x02\n" +
 	"\x11WatchNodeResponse\x12\x12\n" +
@@ -3359,7 +3573,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	" \x01(\tR\bendpoint\"Q\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12*\n" +
-	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\x8d\x03\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.switchyard.v1.ErrorR\x05error\"\xe3\x03\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -3372,12 +3586,16 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x06stripe\x18\t \x01(\bR\x06stripe\x12*\n" +
 	"\x05share\x18\n" +
 	" \x01(\v2\x14.switchyard.v1.ShareR\x05share\x12-\n" +
-	"\x10after_segment_id\x18\x14 \x01(\x04H\x04R\x0eafterSegmentId\x88\x01\x01B\a\n" +
+	"\x10after_segment_id\x18\x14 \x01(\x04H\x04R\x0eafterSegmentId\x88\x01\x01\x12\x12\n" +
+	"\x04tags\x18\v \x03(\x06R\x04tags\x12\x1d\n" +
+	"\n" +
+	"knows_tags\x18\f \x01(\bR\tknowsTags\x12!\n" +
+	"\faccepts_zstd\x18\r \x01(\bR\vacceptsZstdB\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_lastB\b\n" +
 	"\x06_limitB\x13\n" +
-	"\x11_after_segment_id\"\xc5\x02\n" +
+	"\x11_after_segment_id\"\xc7\x03\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x15\n" +
@@ -3388,8 +3606,18 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\tnext_slot\x18\a \x01(\rR\bnextSlot\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\x14 \x01(\x04R\tsegmentId\x120\n" +
-	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\aroutingB\x06\n" +
-	"\x04_end\"\xac\x01\n" +
+	"\arouting\x18\x10 \x01(\v2\x16.switchyard.v1.RoutingR\arouting\x12\x12\n" +
+	"\x04tags\x18\v \x03(\x06R\x04tags\x12\x17\n" +
+	"\x04next\x18\f \x01(\x04H\x01R\x04next\x88\x01\x01\x12\x1c\n" +
+	"\tpositions\x18\r \x03(\x04R\tpositions\x12,\n" +
+	"\x06pieces\x18\x0e \x03(\v2\x14.switchyard.v1.PieceR\x06piecesB\x06\n" +
+	"\x04_endB\a\n" +
+	"\x05_next\"T\n" +
+	"\x05Piece\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x12\x12\n" +
+	"\x04zstd\x18\x02 \x01(\fR\x04zstd\x12\x1d\n" +
+	"\n" +
+	"plain_size\x18\x03 \x01(\rR\tplainSize\"\xac\x01\n" +
 	"\aStripes\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x04R\aentries\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12%\n" +
@@ -3412,7 +3640,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\x9b\x03\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\xe8\x03\n" +
 	"\fTailResponse\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1d\n" +
 	"\n" +
@@ -3431,7 +3659,11 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\vignored_ids\x18\x1e \x03(\tR\n" +
 	"ignoredIds\x12,\n" +
 	"\x04copy\x18( \x01(\v2\x18.switchyard.v1.CopyStateR\x04copy\x12#\n" +
-	"\rbinds_streams\x18\x16 \x01(\bR\fbindsStreams\"\x9e\x01\n" +
+	"\rbinds_streams\x18\x16 \x01(\bR\fbindsStreams\x12+\n" +
+	"\x11compression_ratio\x18\x17 \x01(\x01R\x10compressionRatio\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x18 \x01(\bR\n" +
+	"compressed\"\xbe\x01\n" +
 	"\x06Source\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x10\n" +
@@ -3439,7 +3671,10 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x18\n" +
 	"\afollows\x18\x05 \x01(\bR\afollows\x12\x1c\n" +
-	"\tendpoints\x18\x06 \x03(\tR\tendpoints\"\xc4\x01\n" +
+	"\tendpoints\x18\x06 \x03(\tR\tendpoints\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\a \x01(\bR\n" +
+	"compressed\"\xc4\x01\n" +
 	"\tCopyState\x12-\n" +
 	"\x06source\x18\x01 \x01(\v2\x15.switchyard.v1.SourceR\x06source\x12$\n" +
 	"\vpromoted_at\x18\x02 \x01(\x04H\x00R\n" +
@@ -3460,7 +3695,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12&\n" +
 	"\x04runs\x18\x03 \x03(\v2\x12.switchyard.v1.RunR\x04runs\x12$\n" +
 	"\x03gap\x18\x04 \x01(\v2\x12.switchyard.v1.GapR\x03gap\x123\n" +
-	"\x06report\x18\x05 \x01(\v2\x1b.switchyard.v1.SourceReportR\x06report\"\x8e\x02\n" +
+	"\x06report\x18\x05 \x01(\v2\x1b.switchyard.v1.SourceReportR\x06report\"\xa2\x02\n" +
 	"\x03Run\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -3475,7 +3710,9 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"batch_size\x18\a \x01(\rR\tbatchSize\x12\x1d\n" +
 	"\n" +
 	"segment_id\x18\b \x01(\x04R\tsegmentId\x12(\n" +
-	"\x10after_segment_id\x18\t \x01(\x04R\x0eafterSegmentId\")\n" +
+	"\x10after_segment_id\x18\t \x01(\x04R\x0eafterSegmentId\x12\x12\n" +
+	"\x04tags\x18\n" +
+	" \x03(\x06R\x04tags\")\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\"<\n" +
@@ -3512,12 +3749,13 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\n" +
 	" \x01(\rR\x0eclusterVersion\x12+\n" +
 	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"\x14\n" +
-	"\x12GetRevisionRequest\"n\n" +
+	"\x12GetRevisionRequest\"\x97\x01\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18( \x01(\tR\tclusterId\x12\x1c\n" +
-	"\tprincipal\x18) \x01(\tR\tprincipal\"K\n" +
+	"\tprincipal\x18) \x01(\tR\tprincipal\x12'\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\"K\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\x0e\n" +
@@ -3622,7 +3860,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),                // 1: switchyard.v1.Writer
@@ -3637,36 +3875,37 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*Outcome)(nil),               // 10: switchyard.v1.Outcome
 	(*ReadRequest)(nil),           // 11: switchyard.v1.ReadRequest
 	(*ReadResponse)(nil),          // 12: switchyard.v1.ReadResponse
-	(*Stripes)(nil),               // 13: switchyard.v1.Stripes
-	(*Share)(nil),                 // 14: switchyard.v1.Share
-	(*Span)(nil),                  // 15: switchyard.v1.Span
-	(*TailRequest)(nil),           // 16: switchyard.v1.TailRequest
-	(*TailResponse)(nil),          // 17: switchyard.v1.TailResponse
-	(*Source)(nil),                // 18: switchyard.v1.Source
-	(*CopyState)(nil),             // 19: switchyard.v1.CopyState
-	(*SourceReport)(nil),          // 20: switchyard.v1.SourceReport
-	(*ImportRequest)(nil),         // 21: switchyard.v1.ImportRequest
-	(*Run)(nil),                   // 22: switchyard.v1.Run
-	(*Gap)(nil),                   // 23: switchyard.v1.Gap
-	(*ImportResponse)(nil),        // 24: switchyard.v1.ImportResponse
-	(*PromoteRequest)(nil),        // 25: switchyard.v1.PromoteRequest
-	(*PromoteResponse)(nil),       // 26: switchyard.v1.PromoteResponse
-	(*ResetFenceRequest)(nil),     // 27: switchyard.v1.ResetFenceRequest
-	(*ResetFenceResponse)(nil),    // 28: switchyard.v1.ResetFenceResponse
-	(*IdentifyRequest)(nil),       // 29: switchyard.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),      // 30: switchyard.v1.IdentifyResponse
-	(*GetRevisionRequest)(nil),    // 31: switchyard.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),   // 32: switchyard.v1.GetRevisionResponse
-	(*Attempt)(nil),               // 33: switchyard.v1.Attempt
-	(*TrimRequest)(nil),           // 34: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),          // 35: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),      // 36: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),     // 37: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),   // 38: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil),  // 39: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                 // 40: switchyard.v1.Error
-	(*Error_Forgotten)(nil),       // 41: switchyard.v1.Error.Forgotten
-	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
+	(*Piece)(nil),                 // 13: switchyard.v1.Piece
+	(*Stripes)(nil),               // 14: switchyard.v1.Stripes
+	(*Share)(nil),                 // 15: switchyard.v1.Share
+	(*Span)(nil),                  // 16: switchyard.v1.Span
+	(*TailRequest)(nil),           // 17: switchyard.v1.TailRequest
+	(*TailResponse)(nil),          // 18: switchyard.v1.TailResponse
+	(*Source)(nil),                // 19: switchyard.v1.Source
+	(*CopyState)(nil),             // 20: switchyard.v1.CopyState
+	(*SourceReport)(nil),          // 21: switchyard.v1.SourceReport
+	(*ImportRequest)(nil),         // 22: switchyard.v1.ImportRequest
+	(*Run)(nil),                   // 23: switchyard.v1.Run
+	(*Gap)(nil),                   // 24: switchyard.v1.Gap
+	(*ImportResponse)(nil),        // 25: switchyard.v1.ImportResponse
+	(*PromoteRequest)(nil),        // 26: switchyard.v1.PromoteRequest
+	(*PromoteResponse)(nil),       // 27: switchyard.v1.PromoteResponse
+	(*ResetFenceRequest)(nil),     // 28: switchyard.v1.ResetFenceRequest
+	(*ResetFenceResponse)(nil),    // 29: switchyard.v1.ResetFenceResponse
+	(*IdentifyRequest)(nil),       // 30: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 31: switchyard.v1.IdentifyResponse
+	(*GetRevisionRequest)(nil),    // 32: switchyard.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),   // 33: switchyard.v1.GetRevisionResponse
+	(*Attempt)(nil),               // 34: switchyard.v1.Attempt
+	(*TrimRequest)(nil),           // 35: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),          // 36: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),      // 37: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),     // 38: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),   // 39: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),  // 40: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                 // 41: switchyard.v1.Error
+	(*Error_Forgotten)(nil),       // 42: switchyard.v1.Error.Forgotten
+	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -3675,59 +3914,60 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
 	10, // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
 	7,  // 5: switchyard.v1.AppendStreamResponse.routing:type_name -> switchyard.v1.Routing
-	40, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
-	42, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
-	14, // 8: switchyard.v1.ReadRequest.share:type_name -> switchyard.v1.Share
-	15, // 9: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
-	13, // 10: switchyard.v1.ReadResponse.stripes:type_name -> switchyard.v1.Stripes
+	41, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	43, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	15, // 8: switchyard.v1.ReadRequest.share:type_name -> switchyard.v1.Share
+	16, // 9: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
+	14, // 10: switchyard.v1.ReadResponse.stripes:type_name -> switchyard.v1.Stripes
 	7,  // 11: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
-	42, // 12: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
-	19, // 13: switchyard.v1.TailResponse.copy:type_name -> switchyard.v1.CopyState
-	18, // 14: switchyard.v1.CopyState.source:type_name -> switchyard.v1.Source
-	20, // 15: switchyard.v1.CopyState.report:type_name -> switchyard.v1.SourceReport
-	42, // 16: switchyard.v1.SourceReport.complete_until:type_name -> google.protobuf.Timestamp
-	22, // 17: switchyard.v1.ImportRequest.runs:type_name -> switchyard.v1.Run
-	23, // 18: switchyard.v1.ImportRequest.gap:type_name -> switchyard.v1.Gap
-	20, // 19: switchyard.v1.ImportRequest.report:type_name -> switchyard.v1.SourceReport
-	40, // 20: switchyard.v1.ImportResponse.error:type_name -> switchyard.v1.Error
-	33, // 21: switchyard.v1.PromoteRequest.attempt:type_name -> switchyard.v1.Attempt
-	33, // 22: switchyard.v1.ResetFenceRequest.attempt:type_name -> switchyard.v1.Attempt
-	33, // 23: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
-	33, // 24: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	33, // 25: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	0,  // 26: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	41, // 27: switchyard.v1.Error.forgotten:type_name -> switchyard.v1.Error.Forgotten
-	3,  // 28: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 29: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 30: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
-	11, // 31: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	16, // 32: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	29, // 33: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	31, // 34: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
-	27, // 35: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	34, // 36: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	36, // 37: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	38, // 38: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	21, // 39: switchyard.v1.Log.Import:input_type -> switchyard.v1.ImportRequest
-	25, // 40: switchyard.v1.Log.Promote:input_type -> switchyard.v1.PromoteRequest
-	4,  // 41: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 42: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 43: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
-	12, // 44: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	17, // 45: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	30, // 46: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	32, // 47: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
-	28, // 48: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	35, // 49: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	37, // 50: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	39, // 51: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	24, // 52: switchyard.v1.Log.Import:output_type -> switchyard.v1.ImportResponse
-	26, // 53: switchyard.v1.Log.Promote:output_type -> switchyard.v1.PromoteResponse
-	41, // [41:54] is the sub-list for method output_type
-	28, // [28:41] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 12: switchyard.v1.ReadResponse.pieces:type_name -> switchyard.v1.Piece
+	43, // 13: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
+	20, // 14: switchyard.v1.TailResponse.copy:type_name -> switchyard.v1.CopyState
+	19, // 15: switchyard.v1.CopyState.source:type_name -> switchyard.v1.Source
+	21, // 16: switchyard.v1.CopyState.report:type_name -> switchyard.v1.SourceReport
+	43, // 17: switchyard.v1.SourceReport.complete_until:type_name -> google.protobuf.Timestamp
+	23, // 18: switchyard.v1.ImportRequest.runs:type_name -> switchyard.v1.Run
+	24, // 19: switchyard.v1.ImportRequest.gap:type_name -> switchyard.v1.Gap
+	21, // 20: switchyard.v1.ImportRequest.report:type_name -> switchyard.v1.SourceReport
+	41, // 21: switchyard.v1.ImportResponse.error:type_name -> switchyard.v1.Error
+	34, // 22: switchyard.v1.PromoteRequest.attempt:type_name -> switchyard.v1.Attempt
+	34, // 23: switchyard.v1.ResetFenceRequest.attempt:type_name -> switchyard.v1.Attempt
+	34, // 24: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
+	34, // 25: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	34, // 26: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	0,  // 27: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
+	42, // 28: switchyard.v1.Error.forgotten:type_name -> switchyard.v1.Error.Forgotten
+	3,  // 29: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 30: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	8,  // 31: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
+	11, // 32: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	17, // 33: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	30, // 34: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	32, // 35: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
+	28, // 36: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	35, // 37: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	37, // 38: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	39, // 39: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	22, // 40: switchyard.v1.Log.Import:input_type -> switchyard.v1.ImportRequest
+	26, // 41: switchyard.v1.Log.Promote:input_type -> switchyard.v1.PromoteRequest
+	4,  // 42: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 43: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 44: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
+	12, // 45: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	18, // 46: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	31, // 47: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	33, // 48: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
+	29, // 49: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	36, // 50: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	38, // 51: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	40, // 52: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	25, // 53: switchyard.v1.Log.Import:output_type -> switchyard.v1.ImportResponse
+	27, // 54: switchyard.v1.Log.Promote:output_type -> switchyard.v1.PromoteResponse
+	42, // [42:55] is the sub-list for method output_type
+	29, // [29:42] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }
@@ -3740,15 +3980,15 @@ func file_switchyard_v1_log_proto_init() {
 	file_switchyard_v1_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[11].OneofWrappers = []any{}
-	file_switchyard_v1_log_proto_msgTypes[18].OneofWrappers = []any{}
-	file_switchyard_v1_log_proto_msgTypes[24].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[19].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

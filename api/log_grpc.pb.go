@@ -55,7 +55,7 @@ type LogClient interface {
 	// watched node is lost, or spread_ms has grown by a quarter.
 	// The call ends when the client closes its side.
 	WatchNode(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WatchNodeRequest, WatchNodeResponse], error)
-	// Read streams entries in order, without gaps.
+	// Read streams entries in order, without gaps, or all those that have some tags.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
 	// Tail covers every append that was acknowledged before the call began.
 	Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (*TailResponse, error)
@@ -259,7 +259,7 @@ type LogServer interface {
 	// watched node is lost, or spread_ms has grown by a quarter.
 	// The call ends when the client closes its side.
 	WatchNode(grpc.BidiStreamingServer[WatchNodeRequest, WatchNodeResponse]) error
-	// Read streams entries in order, without gaps.
+	// Read streams entries in order, without gaps, or all those that have some tags.
 	Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error
 	// Tail covers every append that was acknowledged before the call began.
 	Tail(context.Context, *TailRequest) (*TailResponse, error)

@@ -43,10 +43,7 @@ gives up nothing that another node can read.
 A segment may have lost only batches that hold no entries. The log waits for those
 too. Giving them up loses no position, but may undo a fence that they raised.
 
-A log whose open segment is lost can be deleted only after this.
-
-At cluster version 1, every node that is up must run 0.2.0 or later, and --yes also
-raises the version to 2. A node that returns with an older build must be upgraded.`,
+A log whose open segment is lost can be deleted only after this.`,
 		Example: `  switchyard log accept-loss orders --from 5000 --to 9000
   switchyard log accept-loss orders --from 5200 --to 9000 --yes`,
 		Args: takes("LOG"),
@@ -59,11 +56,8 @@ raises the version to 2. A node that returns with an older build must be upgrade
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var chain *api.GetChainResponse
-		var clusterVersion uint32
 		err := flags.call(cmd, func(ctx context.Context, c *client.Client) (err error) {
-			if chain, err = c.Log(args[0]).Chain(ctx); err == nil {
-				clusterVersion, err = c.Log(args[0]).ClusterVersion(ctx)
-			}
+			chain, err = c.Log(args[0]).Chain(ctx)
 			return err
 		})
 		if err != nil {
@@ -95,9 +89,6 @@ raises the version to 2. A node that returns with an older build must be upgrade
 		}
 		if err != nil {
 			return err
-		}
-		if clusterVersion == 1 && len(found.ranges)+len(found.entryless) > 0 {
-			fmt.Fprintln(cmd.ErrOrStderr(), "accepting the loss also raises the cluster version to 2, after which no node can go back to before 0.2.0")
 		}
 		ranges, entryless := []*api.AcceptLossResponse{}, []uint64{}
 		for _, l := range found.ranges {

@@ -42,10 +42,11 @@ With --expect-tail, each line must land right after the one before.
 
 With --format json, each line is an object with the entry in "text" or "base64", as
 'read --json' prints it. Use that for entries that are binary or hold a newline.
-The object's other fields are not stored. --json changes only the output.`,
+Its "tag" is stored too, and its other fields are not. --json changes only the output.`,
 		Example: `  echo hello | switchyard append orders
   switchyard append orders --writer import-7 < orders.txt
   switchyard read orders --json | switchyard append copy --format json
+  echo hello | switchyard append orders --tag 7
   printf 'debit\ncredit\n' | switchyard append ledger --atomic --expect-tail 42
   switchyard append ledger --atomic --fence 3 < /dev/null   # only raise the fence`,
 		Args: takes("LOG"),
@@ -64,10 +65,17 @@ The object's other fields are not stored. --json changes only the output.`,
 	// journal/smaller-choices.md.
 	cmd.Flags().BoolVar(&a.atomic, "atomic", false, "append all the lines or none, as one batch of up to 1 MiB with one token")
 	format := cmd.Flags().String("format", "text", "the `format` of the input: text, or json as 'read --json' prints it")
+	var tags tagList
+	cmd.Flags().Var(&tags, "tag", "give every entry this tag, by which readers can choose it")
 	a.flags = addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if a.format = lineFormats[*format]; a.format.decode == nil {
 			return withHelpHint(cmd, fmt.Errorf("--format is text or json, not %q", *format))
+		}
+		if len(tags) > 1 {
+			return withHelpHint(cmd, errors.New("an entry has only one tag; to give each line its own, use --format json"))
+		} else if len(tags) == 1 {
+			a.format.tag = &tags[0]
 		}
 		var options []client.WriterOption
 		if *name != "" {
@@ -219,11 +227,12 @@ func (a *appender) send(ctx context.Context, stdin io.Reader, receipts chan<- *r
 		batches = a.format.allLines
 	}
 	var sent uint64
-	for entries, err := range batches(stdin) {
+	for batch, err := range batches(stdin) {
 		if err != nil {
 			return err
 		}
-		batch := client.Batch{Entries: entries, Fence: a.fence, Generation: a.generation}
+		entries := batch.Entries
+		batch.Fence, batch.Generation = a.fence, a.generation
 		if a.expectTail != nil {
 			batch.ExpectTail = new(*a.expectTail + sent)
 		}
@@ -231,7 +240,7 @@ func (a *appender) send(ctx context.Context, stdin io.Reader, receipts chan<- *r
 
 		r := &receipt{entries: len(entries), done: make(chan struct{})}
 		if len(entries) > 0 {
-			r.hash = hashLine(entries[0])
+			r.hash = hashLine(entries[0], batch.Tags[0])
 		}
 		select {
 		case receipts <- r:

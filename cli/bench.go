@@ -33,6 +33,8 @@ finish.`,
 		Example: `  switchyard bench --rate 150000 --duration 1m --readers 12 --retain 10s
   switchyard bench --rate 0 --clients 4 --json
   switchyard bench --rate 40000 --clients 15000 --skew 1 --mixed
+  switchyard bench --log events --compress zstd --data events.jsonl
+  switchyard bench --rate 150000 --tags 4096 --readers 32
   switchyard bench --log new --rate 150000 --lookup-log bench --lookup-rate 10000`,
 		Args: takes(),
 	}
@@ -40,6 +42,7 @@ finish.`,
 	var (
 		size, buffer byteSize
 		sources      []string
+		data         string
 		onlyGRPC     bool
 		driven       bool
 	)
@@ -50,6 +53,9 @@ finish.`,
 	f.DurationVar(&config.Burst, "burst", 0, "send each such period's appends all at its start")
 	f.Var(entrySize{&size}, "size", "the size of an entry (default 1024, or 500 with --mixed)")
 	f.BoolVar(&config.Mixed, "mixed", false, "mix sizes, with --size as the median and a tail to 1 MiB")
+	f.StringVar(&data, "data", "", "make entries of lines drawn from this `file`, and not of random bytes: one line each, or enough to fill --size")
+	f.IntVar(&config.Tags, "tags", 0, "give the entries this many tags, the nth 1/n as often as the first, and deal those among the readers")
+	f.Uint64Var(&config.FirstTag, "first-tag", 1, "with --tags, the lowest `tag`; give each bench on one log a range of its own")
 	f.DurationVar(&config.Duration, "duration", 10*time.Second, "how long to measure; 0 is until interrupted")
 	f.DurationVar(&config.Warmup, "warmup", 0, "how long to run before measuring")
 	f.IntVar(&config.Clients, "clients", 0, "how many writers, each with its own connection (default one for each log)")
@@ -86,6 +92,11 @@ finish.`,
 		config.Options = options
 		config.Endpoints, config.Timeout, config.Size = flags.endpoints, flags.timeout, int(size)
 		config.Buffer = int(buffer)
+		if data != "" {
+			if config.Data, err = bench.ReadLines(data); err != nil {
+				return fmt.Errorf("--data: %w", err)
+			}
+		}
 		for _, text := range sources {
 			source, err := netip.ParseAddr(text)
 			if err != nil {

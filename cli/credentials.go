@@ -24,6 +24,11 @@ func (f *credentialFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.asNode, "as-node", "", "a node's --certs `directory`, to use instead of an access token; it may do anything")
 }
 
+// sendsToken reports whether the command proves who it is with an access token.
+func (f credentialFlags) sendsToken() bool {
+	return f.asNode == "" && cmp.Or(f.accessToken, f.accessTokenFile, os.Getenv(environmentName("access-token")), os.Getenv(environmentName("access-token-file"))) != ""
+}
+
 // options reads the environment only now, lest --help show a secret as a default.
 func (f credentialFlags) options() (options []client.Option, err error) {
 	if f.asNode != "" {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
@@ -27,9 +26,6 @@ func reserveLog(ctx context.Context, log *client.Log, logger *slog.Logger) {
 }
 
 func setAdminsOnly(ctx context.Context, log *client.Log) error {
-	if confirmed, err := log.ClusterVersion(ctx); err != nil || version.Version(confirmed) < version.V3 {
-		return err
-	}
 	chain, err := log.Outline(ctx)
 	if err == nil && !chain.Policy.GetAdminsOnly() {
 		_, err = log.EditPolicy(ctx, func(p *api.Policy) { p.AdminsOnly = true })

@@ -61,15 +61,17 @@ type description struct {
 	Copy   any `json:"copy,omitempty"`
 	copied *api.CopyState
 
-	Bytes           uint64 `json:"bytes"`
-	ArchivedBytes   uint64 `json:"archived_bytes"`
-	Segments        int    `json:"segments"`
-	UnderReplicated int    `json:"under_replicated_segments"`
+	Bytes            uint64  `json:"bytes"`
+	ArchivedBytes    uint64  `json:"archived_bytes"`
+	Segments         int     `json:"segments"`
+	UnderReplicated  int     `json:"under_replicated_segments"`
+	CompressionRatio float64 `json:"compression_ratio,omitempty"`
 
 	Layout     any      `json:"layout"`
 	SwappingTo string   `json:"swapping_to"`
 	Sequencer  string   `json:"sequencer"`
 	Nodes      []string `json:"nodes"`
+	Holders    []string `json:"holders,omitempty"`
 	Pinned     []string `json:"pinned"`
 	Cursors    uint64   `json:"cursor_count"`
 	Policy     any      `json:"policy"`
@@ -81,6 +83,7 @@ func (d *description) askLog(ctx context.Context, log *client.Log) error {
 		return err
 	}
 	d.Tail, d.Fence, d.Generation = &bounds.Tail, &bounds.Fence, &bounds.Generation
+	d.CompressionRatio = bounds.CompressionRatio
 	if d.copied = bounds.Copy; d.copied != nil {
 		d.Copy = apijson.Message(d.copied)
 	}
@@ -104,6 +107,7 @@ func (d *description) addChain(chain *api.GetChainResponse) {
 	d.TrimPoint, d.Segments, d.Cursors = chain.TrimPoint, len(chain.Segments), uint64(len(chain.Cursors))
 	d.Layout, d.Policy = apijson.Message(chain.Layout), apijson.Message(chain.Policy)
 	d.SwappingTo, d.Sequencer, d.Nodes = chain.SwappingTo, open.Sequencer, append([]string{}, open.Nodes...)
+	d.Holders = open.Holders
 	d.Pinned = append([]string{}, chain.Pinned...)
 	if older := chain.Older; older != nil {
 		d.Segments, d.UnderReplicated = d.Segments+int(older.Segments), int(older.UnderReplicatedSegments)
@@ -172,8 +176,16 @@ func (d *description) print(w io.Writer, chain *api.GetChainResponse) {
 	}
 	row(w, "protocol:", protocol)
 	row(w, "commit rule:", cmp.Or(chain.Layout.Commit, api.CommitWitnessed)) // Release 0.1.0 has no other, and names none.
+	if codec := chain.Layout.Compress; d.CompressionRatio > 0 {
+		row(w, "compression:", fmt.Sprintf("%s, lately %.1f to 1", codec, d.CompressionRatio))
+	} else {
+		row(w, "compression:", cmp.Or(codec, api.CompressNone))
+	}
 	row(w, "sequencer:", d.Sequencer)
 	row(w, "nodes:", strings.Join(d.Nodes, ","))
+	if len(d.Holders) > 0 {
+		row(w, "fourth copy:", strings.Join(d.Holders, ","))
+	}
 	if len(d.Pinned) > 0 {
 		row(w, "pinned to:", strings.Join(d.Pinned, ","))
 	}

@@ -99,6 +99,7 @@ func startLocal(ctx context.Context, config localcluster.Config) (_ *localcluste
 	nodes := cmp.Or(config.Nodes, localcluster.DefaultNodes)
 	memory, cores := max(availableMemory()/uint64(nodes), 1<<30), min(max(runtime.NumCPU()/nodes, maxProcs/2), maxProcs)
 	config.NodeArgs = append([]string{"--memory", fmt.Sprint(memory>>20, "MiB"), "--cores", fmt.Sprint(cores)}, config.NodeArgs...)
+	config.KeepMemos = true
 	bounded, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(bounded, config)

@@ -67,7 +67,9 @@ func (f *clientFlags) explain(ctx context.Context, err error) error {
 		return nil
 	}
 	failure := api.AsError(err)
-	switch {
+	switch _, remedy, needsOperator := strings.Cut(err.Error(), api.NeedsOperator); {
+	case needsOperator:
+		return api.Errorf(failure.Code, "%s%s", api.NeedsOperator, remedy)
 	case failure.Code == api.Error_REFUSED && errors.Is(context.Cause(ctx), errNoProgress):
 		return fmt.Errorf("gave up after %s: %w; 'switchyard status' may say more", f.timeout, err)
 	case failure.Retryable() && errors.Is(context.Cause(ctx), errNoProgress):

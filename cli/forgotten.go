@@ -22,7 +22,7 @@ var (
 	lineSeed = maphash.MakeSeed()
 )
 
-func hashLine(line []byte) uint64 { return maphash.Bytes(lineSeed, line) }
+func hashLine(line []byte, tag uint64) uint64 { return maphash.Bytes(lineSeed, line) ^ tag }
 
 // forgottenLines are those whose tokens an earlier run has used, so long ago that the log no longer knows for which bytes.
 type forgottenLines struct {
@@ -76,7 +76,7 @@ func hashesBefore(ctx context.Context, log *client.Log, end uint64, timeout time
 			return nil, err
 		}
 		for entry := range chunk.All() {
-			hashes = append(hashes, hashLine(entry.Data))
+			hashes = append(hashes, hashLine(entry.Data, entry.Tag))
 		}
 		stalled.Reset(timeout)
 	}

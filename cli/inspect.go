@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"iter"
 	"strconv"
 	"time"
 
@@ -48,7 +49,7 @@ may end in entries that were never committed and whose positions went to others.
 		if f.Node, f.Cluster, f.Format, err = dataDir.Owner(); err != nil {
 			return fmt.Errorf("cannot tell whose data directory this is: %w", err)
 		}
-		if f.Copies, err = inspectCopies(cmd, dataDir, 0, func(batch.Batch) {}); err != nil {
+		if f.Copies, err = inspectCopies(cmd, dataDir, 0, func(batch.Batch, iter.Seq[*batch.Record]) {}); err != nil {
 			return err
 		}
 		return cmp.Or(out.print(cmd, f, f.print), firstDamage(f.Copies))
@@ -87,14 +88,19 @@ func (c *inspectedCopy) add(b batch.Batch) {
 	c.Entries += uint64(c.End - b.Start().Position)
 }
 
-func inspectCopies(cmd *cobra.Command, dataDir *node.StoppedDataDir, only uint64, visit func(batch.Batch)) ([]inspectedCopy, error) {
+func inspectCopies(cmd *cobra.Command, dataDir *node.StoppedDataDir, only uint64, visit func(batch.Batch, iter.Seq[*batch.Record])) ([]inspectedCopy, error) {
 	var c inspectedCopy
 	reports, err := disk.Check(dataDir.Segments(), disk.CheckOptions{Only: only, Visit: func(offset loglet.Offset, raw []byte) {
-		if b, err := batch.Intact(raw); err != nil {
+		var records iter.Seq[*batch.Record]
+		b, err := batch.Intact(raw)
+		if err == nil {
+			records, err = b.Open()
+		}
+		if err != nil {
 			c.Damage = fmt.Sprintf("at offset %d, %v", offset, err)
 		} else {
 			c.add(b)
-			visit(b)
+			visit(b, records)
 		}
 	}})
 	if err != nil {
@@ -156,18 +162,18 @@ func dumpCopy(cmd *cobra.Command, dataDir *node.StoppedDataDir, name string, asJ
 		return fmt.Errorf("%q does not name a copy: take one from the COPY column", name)
 	}
 	out := bufio.NewWriter(cmd.OutOrStdout()) // It keeps its first error for Flush.
-	copies, err := inspectCopies(cmd, dataDir, id, func(b batch.Batch) {
+	copies, err := inspectCopies(cmd, dataDir, id, func(b batch.Batch, records iter.Seq[*batch.Record]) {
 		position := b.Start().Position
-		for r := range b.Records() {
+		for r := range records {
 			span := batch.Span{Attributes: r.Attributes(position)}
-			for entry := range r.Entries.All() {
+			for tag, entry := range r.Tagged() {
 				if asJSON {
 					start, end := span.Batch(position)
 					described := apijson.Entry{
 						Position: uint64(position), Time: apijson.NewTime(b.Time().UTC()), Fence: r.Fence, Generation: r.Generation,
 						BatchStart: uint64(start), BatchEnd: uint64(end),
 					}
-					_ = apijson.NewEncoder(out).Encode(dumpedEntry{described.With(entry), fmt.Sprintf("%x", r.Writer), r.Sequence})
+					_ = apijson.NewEncoder(out).Encode(dumpedEntry{described.With(entry, uint64(tag)), fmt.Sprintf("%x", r.Writer), r.Sequence})
 				} else {
 					fmt.Fprintf(out, "%d\t%q\n", position, entry)
 				}

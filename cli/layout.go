@@ -19,12 +19,13 @@ func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
 	layout := new(api.Layout)
 	cmd.Flags().StringVar(&layout.Protocol, protocolFlag, "", "the `name` of the replication protocol, such as quorum, striped or etcd")
 	cmd.Flags().Uint32Var(&layout.Replicas, "replicas", 0, "how many copies to keep: 3 or 5")
-	// Under the fast rule an append waits for one fsync and not three, which halved one writer's median at peak, from 5.3 to 2.5 ms.
-	// It is off because acknowledged entries vanish unnoticed if a majority of the replicas lose their last writes while the rest
-	// are silent. Turn it on only where disks cannot lose synced writes together, or the log's last entries can be written again.
-	// See journal/commit-rule.md and journal/bugs/fast-rule-by-default.md.
-	cmd.Flags().StringVar(&layout.Commit, "commit", "", "the commit `rule`: at first witnessed, which takes three fsyncs; fast takes one, "+
-		"but can lose acknowledged entries unnoticed if most replicas' disks lose their last writes together")
+	// The witnessed rule notices a few more losses, each of which takes three older disks and a fault of every node, and it writes no
+	// fourth copy. It is off because an append then waits for three fsyncs and not one. Turn it on where the disks may all go back
+	// together, as on one storage array, or where they limit the rate. See journal/fourth-copy.md.
+	cmd.Flags().StringVar(&layout.Commit, "commit", "", "the commit `rule`: at first fast, which waits for one fsync on four nodes; witnessed waits for three in series")
+	// With JSON, compression let twelve readers follow three times the rate on full links. It is off because each batch then waits for it, and because sizes
+	// can leak one writer's entries to another. Turn it on where links or disks are the limit. See journal/compression.md.
+	cmd.Flags().StringVar(&layout.Compress, "compress", "", "the `codec` for batches on the disks and links: zstd, or at first none")
 	// Four stripes carried 3.9 times what one did, where disks were the limit. Striping is off because it gains only there, and a
 	// segment then needs a majority of every stripe. Swap to it when a log outgrows one disk. See journal/striped.md and
 	// journal/runs/separate-machines.md.
@@ -40,6 +41,7 @@ func addLayoutFlags(cmd *cobra.Command, protocolFlag string) *api.Layout {
 	})
 	cmd.Flags().Var((*byteSize)(&layout.SegmentBytes), "segment-bytes", "the size at which a segment rolls, such as 64MiB")
 	must(cmd.RegisterFlagCompletionFunc("commit", cobra.FixedCompletions([]string{api.CommitFast, api.CommitWitnessed}, cobra.ShellCompDirectiveNoFileComp)))
+	must(cmd.RegisterFlagCompletionFunc("compress", cobra.FixedCompletions([]string{api.CompressZstd, api.CompressNone}, cobra.ShellCompDirectiveNoFileComp)))
 	must(cmd.RegisterFlagCompletionFunc(protocolFlag, completeProtocol))
 	return layout
 }

@@ -12,13 +12,13 @@ import (
 	"github.com/switchyard-log/switchyard/client"
 )
 
-func collect(split func(io.Reader) iter.Seq2[[][]byte, error], input string) (batches [][]string, err error) {
-	for entries, err := range split(strings.NewReader(input)) {
+func collect(split func(io.Reader) iter.Seq2[client.Batch, error], input string) (batches [][]string, err error) {
+	for b, err := range split(strings.NewReader(input)) {
 		if err != nil {
 			return batches, err
 		}
 		batch := []string{}
-		for _, entry := range entries {
+		for _, entry := range b.Entries {
 			batch = append(batch, string(entry))
 		}
 		batches = append(batches, batch)

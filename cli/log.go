@@ -102,7 +102,10 @@ func newLogDeleteCommand() *cobra.Command {
 		Use:   "delete LOG",
 		Short: "Delete a log and all its entries, for good",
 		Long: `Delete a log and all its entries, archived ones too. Without --yes it only says
-what would be lost, and fails.`,
+what would be lost, and fails.
+
+The nodes remove the log's files within seconds. An archive keeps its segments for a
+day more, and the etcd protocol may keep their bytes in etcd's own files.`,
 		Example: `  switchyard log delete orders
   switchyard log delete orders --yes`,
 		Args: takes("LOG"),

@@ -67,11 +67,15 @@ by another node. Every initial member must be up for the first start.`,
 	flags := cmd.Flags()
 	flags.StringVar(&config.Name, "name", "", "the node's name, unique in the cluster (default the name in its certificate)")
 	flags.StringVar(&config.Dir, "dir", "", "the node's data `directory`")
+	flags.StringVar(&config.RunDir, "run-dir", "", "a `directory` on a tmpfs that outlives the process, or none; with it, a restart without a reboot needs no word from a node that is down (default /dev/shm)")
 	flags.StringVar(&config.Listen, "listen", "127.0.0.1:7400", "the `host:port` for clients; the next six ports are used too")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `host:port` at which others reach --listen, if that differs")
 	// With zones a log outlives the loss of a whole rack or site; what that costs in latency was not measured. It is off because a
 	// node cannot tell what it fails with. Set it on every node when they span three such places. See journal/zones.md.
 	flags.StringVar(&config.Zone, "zone", "", "what the node may fail together with; copies are spread over zones")
+	// With a witness, three nodes need no operator after any one loss, even with a power cut. It is off because appends then wait for
+	// the witnesses, as on five nodes. Set it on a small fourth machine. See journal/memo.md.
+	flags.BoolVar(&config.Witness, "witness", false, "only vote and witness, and hold no segments, sequencer or clients; with one, three nodes need no operator after any one loss")
 	flags.StringToStringVar(&config.InitialMembers, "initial-members", nil, "the three or five nodes that embed the metadata store, as `name=host:port,...`")
 	flags.StringSliceVar(&config.Join, "join", nil, "the `host:port` of any nodes of a running cluster, to join it instead")
 	flags.StringSliceVar(&config.Metadata, "metadata", nil, "`endpoints` of your own etcd, to hold the metadata instead")

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/switchyard-log/switchyard/client"
 )
 
 // Ctrl-C ends the producer, and so the input, a moment before it reaches this command.
@@ -26,7 +28,7 @@ func TestAnInterruptThatComesJustAfterTheInputsEndCompletesNoLineOrBatch(t *test
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 			defer cancel()
-			batches, err := collect(func(io.Reader) iter.Seq2[[][]byte, error] {
+			batches, err := collect(func(io.Reader) iter.Seq2[client.Batch, error] {
 				input := &pipedInput{Reader: strings.NewReader(test.input), ctx: ctx, oneBatch: test.atomic}
 				if test.atomic {
 					return text.allLines(input)

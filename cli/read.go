@@ -21,7 +21,7 @@ func newReadCommand() *cobra.Command {
 
 With --json each line is an object with the entry's position and its text, or
 base64 instead if it is not UTF-8. Use that for entries that may hold a newline.
-It also has the entry's time, its fence, and the bounds of its atomic batch.
+It also has the entry's tag, time and fence, and the bounds of its atomic batch.
 'append --format json' takes such lines back.
 
 --since takes a time such as 2026-03-01T09:30:00Z, a local one such as 2026-03-01
@@ -29,7 +29,8 @@ or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 		Example: `  switchyard read orders
   switchyard read orders --from 100 --to 110 --json
   switchyard read orders --since 2d --limit 100 --verbose
-  switchyard read orders --last 10 --follow`,
+  switchyard read orders --last 10 --follow
+  switchyard read orders --tag 7 --tag 9`,
 		Args: takes("LOG"),
 	}
 	from := cmd.Flags().Uint64("from", 0, "the first `position` to read (default: the trim point)")
@@ -42,12 +43,14 @@ or "2026-03-01 09:30", or how long ago, such as 90m or 2d.`,
 	to := cmd.Flags().Uint64("to", 0, "stop before this `position`, or without --follow at the tail if that comes first")
 	follow := cmd.Flags().BoolP("follow", "f", false, "wait at the tail for more, until interrupted")
 	after := cmd.Flags().Uint64("after-segment", 0, "fail unless the entry before --from has this segment_id, which --json then shows; an `ID` of 0 only shows it")
+	var tags tagList
+	cmd.Flags().Var(&tags, "tag", "read only the entries that have this tag; repeat it for several")
 	flags := addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		options := []client.ReadOption{client.Borrow(), client.StopIfReadOnly()}
 		for flag, option := range map[string]client.ReadOption{
 			"from": client.From(*from), "since": client.Since(since.Time), "last": client.Last(*last), "to": client.To(*to), "limit": client.Limit(*limit),
-			"after-segment": client.AfterSegment(*after),
+			"after-segment": client.AfterSegment(*after), "tag": client.WithTags(tags...),
 		} {
 			if cmd.Flags().Changed(flag) {
 				options = append(options, option)
@@ -118,7 +121,7 @@ func printChunk(out *bufio.Writer, chunk client.Chunk, asJSON, verbose bool) err
 			_ = encoder.Encode(apijson.Entry{
 				Position: e.Position, Time: apijson.NewTime(e.Time), Fence: e.Fence, Generation: e.Generation, BatchStart: e.BatchStart, BatchEnd: e.BatchEnd,
 				SegmentID: e.SegmentID,
-			}.With(e.Data))
+			}.With(e.Data, e.Tag))
 			continue
 		}
 		if verbose {

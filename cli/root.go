@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -40,6 +41,7 @@ func commands(settings settings) []*cobra.Command {
 		newBenchCommand(),
 		newVerifyCommand(),
 		newDBCommand(),
+		newKafkaCommand(),
 		newInspectCommand(),
 		newGivenUpCommand(),
 		newVersionCommand(),
@@ -61,13 +63,13 @@ func WithLoglet(name string, build func(*loop.Loop) loglet.Loglet) Option {
 
 // Main runs the command that the process's arguments name, and returns its exit
 // code. The command's context ends at the first interrupt; a second one kills
-// the process.
+// the process. An empty version stands for the one that the go command recorded.
 func Main(version string, options ...Option) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	if cmd, err := newRootCommand(version, options...).ExecuteContextC(ctx); err != nil {
+	if cmd, err := newRootCommand(cmp.Or(version, recordedVersion()), options...).ExecuteContextC(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %s\n", cmd.CommandPath(), strings.Join(strings.Fields(err.Error()), " "))
 		return 1
 	}
@@ -98,6 +100,7 @@ func newRootCommand(version string, options ...Option) *cobra.Command {
 	acceptDays(root)
 	takeDecimals(root)
 	takeWholePaths(root)
+	takeOneDir(root)
 	return root
 }
 

@@ -108,6 +108,9 @@ func printStatus(w io.Writer, status *api.StatusResponse, all bool) {
 		fmt.Fprintln(w)
 		printNodes(w, status)
 	}
+	if len(status.Nodes) == 3 && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return !n.MetadataMember || n.Witness }) {
+		fmt.Fprintln(w, "Three nodes need an operator if one reboots while another is gone. A small fourth, started with --witness, ends that.")
+	}
 	if len(status.Logs) > 0 {
 		fmt.Fprintln(w)
 		printLogStatuses(w, status.Logs)
@@ -118,7 +121,7 @@ func printStatus(w io.Writer, status *api.StatusResponse, all bool) {
 }
 
 func printFindings(w io.Writer, status *api.StatusResponse, all bool) {
-	// The findings are in the order of these lines. A node of 110b5a70 sends only the lines.
+	// The findings are in the order of these lines.
 	lines := slices.Concat(status.Problems, status.Consequences, status.Warnings)
 	coded := len(lines) > 0 && len(lines) == len(status.Findings)
 	if coded {
@@ -164,6 +167,9 @@ func printNodes(w io.Writer, status *api.StatusResponse) {
 		var used, free string // if they are known, and the caller may see them
 		if node.UsedBytes+node.FreeBytes > 0 {
 			used, free = humanize.IBytes(node.UsedBytes), humanize.IBytes(node.FreeBytes)
+		}
+		if node.Witness {
+			used = "witness"
 		}
 		row(w, node.Name, node.State, node.Endpoint, node.Zone, role, etcd, used, free, latency(node.Fsync), node.Version)
 	}

@@ -15,8 +15,15 @@ func newTrimCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trim LOG --before POSITION",
 		Short: "Discard the entries before a position",
-		Long: `Discard the entries before a position, for good. If a cursor holds the trim back,
-the rest of it follows as the cursor moves, unless --cancel withdraws it first.`,
+		Long: `Discard the entries before a position. No read returns them again. If a cursor holds
+the trim back, the rest of it follows as the cursor moves, unless --cancel withdraws it
+first.
+
+A trim does not erase the entries' bytes at once, since disks give up only whole
+segments. A segment goes once all its entries are trimmed. The open segment must end
+first, which it does within ten minutes once half of it is trimmed, or at once if you
+run 'switchyard swap'. An archive keeps a segment for a day more, and the etcd protocol
+may keep its bytes in etcd's own files.`,
 		Example: `  switchyard trim orders --before 1000000
   switchyard trim orders --cancel`,
 		Args: takes("LOG"),

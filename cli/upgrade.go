@@ -28,15 +28,14 @@ Until then the nodes use only formats and messages that the older build understa
 any of them can go back to it, and the fixes that need a new format are not in effect.
 Afterwards older builds are refused, as peers and on the nodes' disks.
 
-Every log that has the fast commit rule is first swapped to the default, which is safer,
-unless --keep-fast names it.
+Every log then gets the default commit rule, fast. To keep a log on witnessed, first run
+'switchyard swap LOG --commit witnessed', once every node has the new build.
 
 Every node must be up or retired. Without --yes this only says what would happen.`,
 		Example: `  switchyard upgrade confirm --yes`,
 		Args:    cobra.NoArgs,
 	}
 	confirm := addConfirmation(cmd, "no node will have to go back to an older build")
-	keepFast := cmd.Flags().StringSlice("keep-fast", nil, "`logs` that are to keep the fast commit rule")
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
@@ -46,7 +45,7 @@ Every node must be up or retired. Without --yes this only says what would happen
 			} else if status.ClusterVersion == 0 && len(status.Nodes) > 0 {
 				return errOlderBuildAnswered
 			}
-			reached, err := c.ConfirmUpgradeKeepingFast(ctx, *keepFast, confirm.options()...)
+			reached, err := c.ConfirmUpgrade(ctx, confirm.options()...)
 			if err != nil {
 				return explainUnconfirmed(err)
 			} else if version.Version(reached) < version.Newest { // The newest version that it knows has been reached already.

@@ -117,7 +117,7 @@ func printVerdict(w io.Writer, r verify.Result) {
 		fmt.Fprintln(w, v)
 	}
 	fmt.Fprintf(w, "appends\t%d acknowledged, %d unknown, %d failed a condition\n", r.Appends, r.Unknown, r.FailedConditions)
-	fmt.Fprintf(w, "checked\t%d retries, %d tail checks, %d entries read; %d calls by porcupine too\n", r.Retries, r.TailChecks, r.EntriesRead, r.CrossChecked)
+	fmt.Fprintf(w, "checked\t%d retries, %d tail checks, %d entries read, %d positions filtered; %d calls by porcupine too\n", r.Retries, r.TailChecks, r.EntriesRead, r.Filtered, r.CrossChecked)
 	fmt.Fprintf(w, "through\t%d faults, %d swaps, %d trims; %d seals, %d with appends in flight\n", r.Faults, r.Swaps, r.Trims, r.Seals, r.SealsInFlight)
 	fmt.Fprintf(w, "violations\t%d\n", r.Violations)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -11,7 +12,9 @@ import (
 
 // try makes one attempt at a node. While the router is settled nobody waits for it, so it is not part of an outage.
 func (r *router) try(n *node) {
-	pause, timeout, watched := time.Duration(0), min(connectTimeout+r.sparePause, maxConnectTimeout), ""
+	// A large fleet's handshakes queue, and to give one up would only add another.
+	patience := connectTimeout + r.sparePause + min(r.nodes.currentSpread(), reconnectTimeout)
+	pause, timeout, watched := time.Duration(0), min(patience, maxConnectTimeout), ""
 	if r.state != settled {
 		pause, timeout = r.outage.attempt(connectTimeout, r.nodes.currentSpread())
 	}
@@ -107,7 +110,7 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 	r.candidate = nil
 	if r.state == connecting {
 		r.active, r.sparePause = c, 0
-		r.noSpareUntil = time.Now().Add(jitter(min(2*time.Duration(first.GetHandshakeBacklogMs())*time.Millisecond, maxSparePause)))
+		r.noSpareUntil = time.Now().Add(r.spareDelay(first))
 		r.wake(nil)
 		r.learn(first)
 		c.noteTouch(first)
@@ -117,6 +120,16 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 	r.drop(&r.spare)
 	r.spare = c
 	r.told(c, first)
+}
+
+// spareDelay is how long a router that has just connected leaves the handshakes to clients that have no connection.
+// The spread allows for the spares of two nodes' clients. After an outage of the whole cluster, every node's clients need one.
+func (r *router) spareDelay(first *api.WatchNodeResponse) time.Duration {
+	delay := jitter(min(2*time.Duration(first.GetHandshakeBacklogMs())*time.Millisecond, maxSparePause))
+	if spread := r.nodes.currentSpread(); r.outage.wide() {
+		delay = max(delay, min(2*spread+rand.N(spread*time.Duration(len(r.nodes.all))/2+1), maxSparePause))
+	}
+	return delay
 }
 
 func (r *router) attemptFailed(why error) {

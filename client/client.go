@@ -195,7 +195,7 @@ func (c *Client) forgetLog(name string) {
 func (c *Client) CreateLog(ctx context.Context, name string, layout *api.Layout, options ...ChangeOption) error {
 	request := &api.CreateLogRequest{Log: name, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
 	_, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.CreateLogResponse, error) {
-		if err := requireCommitRule(ctx, to, layout); err != nil {
+		if err := requireLayout(ctx, to, layout); err != nil {
 			return nil, err
 		}
 		request.Attempt = a
@@ -235,7 +235,7 @@ func (c *Client) gaveUp(ctx context.Context) error {
 		message = "canceled before an answer came"
 	}
 	if last := c.nodes.lastFailure(); last != "" {
-		message = fmt.Sprintf("%s; the last failure was at %s", message, last)
+		message = fmt.Sprintf("%s; %s", message, last)
 	}
 	return because(api.Errorf(api.Error_UNKNOWN, "%s", message), ctx.Err())
 }

@@ -43,7 +43,7 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 const (
 	requestLog, requestWriter, requestBatches, requestSettled                 = 1, 2, 3, 4
 	requestPipelineStart, requestIndependent                                  = 6, 7
-	requestBind, requestStreamID                                              = 22, 23
+	requestBind, requestStreamID, requestOnlyAsks                             = 22, 23, 24
 	writerName, writerEpoch, writerLogID, writerReplays                       = 1, 2, 3, 4
 	batchEntries, batchSequence, batchExpectTail, batchFence, batchGeneration = 1, 2, 3, 4, 5
 	responseEntries, responsePosition, responseLogID, responseEnd             = 1, 2, 3, 4
@@ -51,6 +51,7 @@ const (
 	responseStripes, responseNextSlot                                         = 6, 7
 	responseRouting                                                           = 16
 	responseSegment                                                           = 20
+	batchTags, responseTags, responseNext, responsePositions                  = 8, 11, 12, 13
 )
 
 func appendBytes(b []byte, field protowire.Number, value []byte) []byte {
@@ -79,12 +80,15 @@ type readResponse struct {
 	lent       mem.Buffer
 	nextSlot   uint64
 	bytes      int // of the last message
+	// expanded is the plain size of its compressed pieces, which lie in lentPlain if they are borrowed.
+	expanded  int
+	lentPlain []*[]byte
 }
 
 // size is about how much memory the response holds.
 func (r *readResponse) size() int {
 	const entryBytes, spanBytes, ownBytes = 24, 56, 256
-	return r.bytes + entryBytes*cap(r.Entries) + spanBytes*cap(r.spans) + ownBytes
+	return r.bytes + r.expanded + entryBytes*cap(r.Entries) + spanBytes*cap(r.spans) + tagBytes*cap(r.Tags) + ownBytes
 }
 
 // free gives back the memory of borrowed entries.
@@ -93,15 +97,19 @@ func (r *readResponse) free() {
 		r.lent.Free()
 		r.lent = nil
 	}
+	for _, plain := range r.lentPlain {
+		direct.Buffers.Put(plain)
+	}
+	r.lentPlain = slices.Delete(r.lentPlain, 0, len(r.lentPlain))
 }
 
 func (r *readResponse) decode(data mem.BufferSlice) error {
 	var message []byte
 	r.routing, r.stripes, r.nextSlot, r.bytes = nil, nil, 0, data.Len()
-	if r.borrow {
+	if r.expanded = 0; r.borrow {
 		r.free()
 		r.lent = data.MaterializeToBuffer(direct.Buffers)
-		message, r.Chunk = r.lent.ReadOnlyData(), Chunk{Entries: r.Entries[:0], spans: r.spans[:0]}
+		message, r.Chunk = r.lent.ReadOnlyData(), Chunk{Entries: r.Entries[:0], Tags: r.Tags[:0], Positions: r.Positions[:0], spans: r.spans[:0]}
 	} else {
 		pieces := make([][]byte, len(data))
 		for i, piece := range data {
@@ -121,6 +129,12 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			var entry []byte
 			entry, n = protowire.ConsumeBytes(rest)
 			r.Entries = append(r.Entries, slices.Clip(entry))
+		case field == responsePieces && kind == protowire.BytesType:
+			var piece []byte
+			piece, n = protowire.ConsumeBytes(rest)
+			if err := r.addPiece(piece); err != nil {
+				return err
+			}
 		case field == responseSpans && kind == protowire.BytesType:
 			var (
 				encoded []byte
@@ -133,6 +147,13 @@ func (r *readResponse) decode(data mem.BufferSlice) error {
 			r.spans = append(r.spans, s)
 		case field == responsePosition && kind == protowire.VarintType:
 			r.Position, n = protowire.ConsumeVarint(rest)
+		case field == responseNext && kind == protowire.VarintType:
+			r.next, n = protowire.ConsumeVarint(rest)
+			r.filtered = true
+		case field == responseTags:
+			r.Tags, n = consumeList(r.Tags, rest, kind, protowire.Fixed64Type, protowire.ConsumeFixed64)
+		case field == responsePositions:
+			r.Positions, n = consumeList(r.Positions, rest, kind, protowire.VarintType, protowire.ConsumeVarint)
 		case field == responseLogID && kind == protowire.VarintType:
 			r.logID, n = protowire.ConsumeVarint(rest)
 		case field == responseSegment && kind == protowire.VarintType:

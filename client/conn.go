@@ -47,6 +47,8 @@ type conn struct {
 	outOfTouch bool
 	// second is set if it is the second attempt of one [turn]. The router's lock guards it.
 	second bool
+	// invited is set on a spare that has been asked whether it would take the client off a busy node. The router's lock guards it.
+	invited bool
 	// awaited counts the writers that wait for the node to start. Meanwhile the router makes no spare.
 	awaited atomic.Int32
 	// trusted is set while the router is settled here and knows of no outage. An ordinary response then tells it nothing.
@@ -128,6 +130,9 @@ func (c *conn) dial(ctx context.Context, endpoint string) (net.Conn, error) {
 	socket, err := connect(ctx, endpoint)
 	if err != nil {
 		return nil, cmp.Or(dial.LookupFailure(endpoint), reason(ctx, err))
+	}
+	if c.nodes.dial == nil { // A caller's dialer may keep its connections, to close them.
+		socket = direct.Own(socket)
 	}
 	return socket, nil
 }
@@ -252,6 +257,18 @@ func (c *conn) leave(why error, closeAfter time.Duration) {
 		}
 	}
 	time.AfterFunc(closeAfter, c.close)
+}
+
+// isIdle reports whether no call is waiting for the node, so that a move by choice would interrupt none.
+func (c *conn) isIdle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for d := range c.waiting {
+		if d.running {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *conn) hasLeft() bool {

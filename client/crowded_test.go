@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,8 +18,8 @@ func TestAWriterSendsACrowdedNodeOneTurnAtATime(t *testing.T) {
 		}
 	}
 	take := func() (sends int) {
-		require.True(t, q.ready())
-		batches, _ := q.take(len(q.batches))
+		require.True(t, q.ready(time.Now()))
+		batches, _ := q.take(time.Now(), len(q.batches))
 		for _, b := range batches {
 			sends += len(b.sends)
 		}
@@ -31,11 +32,11 @@ func TestAWriterSendsACrowdedNodeOneTurnAtATime(t *testing.T) {
 
 	q.crowded = true
 	for range 2 {
-		q.pop()
+		q.pop(time.Now())
 		require.Equal(t, 8, take())
-		require.False(t, q.ready())
+		require.False(t, q.ready(time.Now()))
 	}
-	q.pop()
+	q.pop(time.Now())
 	q.crowded = false
 	require.Equal(t, 24, take())
 }

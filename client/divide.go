@@ -37,6 +37,9 @@ func (q *queue) divide() bool {
 		}
 		b.encoded = emptyBuffer(b.bytes)
 		*b.encoded, rest, pieces[i] = append(*b.encoded, rest[:b.bytes]...), rest[b.bytes:], b
+		if len(whole.tags) > 0 {
+			b.tags, b.bytes = append(b.tags, whole.tags[s.offset:end]...), b.bytes+tagBytes*b.entries
+		}
 	}
 	q.batches = slices.Replace(q.batches, 0, 1, pieces...)
 	whole.recycle()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -11,6 +12,8 @@ import (
 type Entry struct {
 	Position uint64
 	Data     []byte
+	// Tag is the one that the entry was appended with, or 0. See [WithTags].
+	Tag uint64
 	// Time is when the entry was given its position, to the microsecond. It never falls along the log,
 	// and is never ahead of the clocks of a majority of the nodes. Neighbours often have the same.
 	Time time.Time
@@ -24,40 +27,90 @@ type Entry struct {
 
 // A Chunk is one or more consecutive entries that arrived together. Its bounds
 // have nothing to do with those of batches.
+//
+// In a read [WithTags], it is the wanted entries from Position to before [Chunk.Next], of which there may be none.
 type Chunk struct {
-	Position  uint64 // of the first entry
+	Position  uint64 // of the first entry, unless the read names tags
 	Entries   [][]byte
-	SegmentID uint64 // of every entry
+	SegmentID uint64 // of every entry, and of the one before Next
+	// Tags has one for each entry, or none if all are 0.
+	Tags []uint64
+	// Positions has one for each entry if the read names tags, and otherwise none.
+	Positions []uint64
 
-	spans []span
+	spans    []span
+	filtered bool
+	next     uint64 // if it is filtered
+}
+
+// Next is the position that the read has reached with this chunk. To go on later, give it to [From], and SegmentID to [AfterSegment].
+func (c Chunk) Next() uint64 {
+	if c.filtered {
+		return c.next
+	}
+	return c.Position + uint64(len(c.Entries))
 }
 
 // All yields the chunk's entries with their times, fences and batches.
 func (c Chunk) All() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		position, entries := c.Position, c.Entries
+		i := 0
 		for _, s := range c.spans {
 			e := Entry{
 				Time: time.Unix(int64(s.seconds), int64(s.nanos)).UTC(), Fence: s.fence, Generation: s.generation,
 				BatchStart: s.batchStart, BatchEnd: s.batchStart + s.batchSize, SegmentID: c.SegmentID,
 			}
-			for _, data := range entries[:s.count] {
-				e.Position, e.Data = position, data
-				if position == e.BatchEnd {
-					e.BatchStart, e.BatchEnd = position, position+s.batchSize
+			for end := i + int(s.count); i < end; i++ {
+				e.Position, e.Data = c.Position+uint64(i), c.Entries[i]
+				if c.filtered {
+					e.Position = c.Positions[i]
 				}
-				position++
+				if len(c.Tags) > 0 {
+					e.Tag = c.Tags[i]
+				}
+				if e.Position == e.BatchEnd {
+					e.BatchStart, e.BatchEnd = e.Position, e.Position+s.batchSize
+				} else if e.Position > e.BatchEnd && s.batchSize > 0 {
+					e.BatchStart = e.Position - (e.Position-s.batchStart)%s.batchSize
+					e.BatchEnd = e.BatchStart + s.batchSize
+				}
 				if !yield(e) {
 					return
 				}
 			}
-			entries = entries[s.count:]
 		}
 	}
 }
 
-// described reports whether the spans describe exactly the entries.
+// skip leaves out the first positions of a chunk that is described.
+func (c *Chunk) skip(positions uint64) {
+	entries := positions
+	if c.Position += positions; c.filtered {
+		before, _ := slices.BinarySearch(c.Positions, c.Position)
+		entries, c.Positions = uint64(before), c.Positions[before:]
+	}
+	c.Entries = c.Entries[entries:]
+	if len(c.Tags) > 0 {
+		c.Tags = c.Tags[entries:]
+	}
+	for entries > 0 {
+		s := &c.spans[0]
+		if s.count <= entries {
+			entries, c.spans = entries-s.count, c.spans[1:]
+			continue
+		}
+		s.count, entries = s.count-entries, 0
+		if s.batchSize > 0 && !c.filtered {
+			s.batchStart = c.Position - (c.Position-s.batchStart)%s.batchSize
+		}
+	}
+}
+
+// described reports whether the spans, the tags and the positions describe exactly the entries.
 func (c Chunk) described() bool {
+	if len(c.Tags) > 0 && len(c.Tags) != len(c.Entries) || c.filtered && !c.placed() {
+		return false
+	}
 	left := uint64(len(c.Entries))
 	for _, s := range c.spans {
 		if s.count > left {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,6 +47,10 @@ type fakeCluster struct {
 	nodes []*fakeNode
 	// inMemory, if a script makes it, takes the place of sockets, so that a test can run in virtual time.
 	inMemory map[string]*bufconn.Listener
+	// refusing is set while no such connection is accepted.
+	refusing atomic.Bool
+	// keepalive, if set, is the time between an append stream's keepalives, which otherwise come far sooner than a real node's.
+	keepalive atomic.Int64
 
 	mu        sync.Mutex
 	entries   [][]byte
@@ -95,6 +100,8 @@ type fakeNode struct {
 	behind  atomic.Bool // readers get only empty responses
 	// cutOff is what the node says in empty responses, while it takes itself to be cut off.
 	cutOff atomic.Pointer[api.Routing]
+	// advice is what it says once, in its next answer to an append.
+	advice atomic.Pointer[api.Routing]
 	// lacksALog is set if it cannot reach the sequencer of some other log.
 	lacksALog atomic.Bool
 	// cutFrom has what it says to the append streams of such logs, which it never answers. The cluster's lock guards it.
@@ -225,6 +232,9 @@ func (f *fakeCluster) dialWith(t testing.TB, opts ...Option) *Client {
 }
 
 func (f *fakeCluster) dialInMemory(ctx context.Context, endpoint string) (net.Conn, error) {
+	if f.refusing.Load() {
+		return nil, syscall.ECONNREFUSED
+	}
 	return f.inMemory[endpoint].DialContext(ctx)
 }
 
@@ -395,7 +405,9 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 			if err != nil {
 				return
 			}
-			f.locked(func() { f.requests = append(f.requests, request) })
+			if len(request.Batches) > 0 || request.Log != "" { // A slow machine may add a probe to any test.
+				f.locked(func() { f.requests = append(f.requests, request) })
+			}
 			requests <- request
 		}
 	}()
@@ -408,7 +420,7 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 	for {
 		var keepalive <-chan time.Time
 		if owing {
-			keepalive = time.After(5 * time.Millisecond)
+			keepalive = time.After(cmp.Or(time.Duration(f.keepalive.Load()), 5*time.Millisecond))
 		}
 		select {
 		case request, ok := <-requests:
@@ -424,13 +436,15 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 					}
 				}
 			}
-			waiting, owing = append(waiting, request), true
+			if len(request.Batches) > 0 {
+				waiting, owing = append(waiting, request), true
+			}
 		case <-keepalive:
 		}
 		if !owing {
 			continue
 		}
-		response := &api.AppendStreamResponse{Routing: n.routing(&told)}
+		response := &api.AppendStreamResponse{Routing: cmp.Or(n.advice.Swap(nil), n.routing(&told))}
 		f.locked(func() { response.SequencerEndpoint, response.StandbyEndpoint = f.sequencer, f.standby })
 		for ; len(waiting) > 0 && n.holding.opened.Load() == nil; waiting = waiting[1:] {
 			if n.onRequest != nil {

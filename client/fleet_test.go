@@ -122,6 +122,27 @@ func TestAPauseOfTheWholeClusterCostsEachClientThreeConnectionsAtMost(t *testing
 	}
 }
 
+// Each such connection would have to be accepted just as the nodes begin on their backlog.
+func TestFewClientsLookForAThirdNodeWhileTheWholeClusterIsPausedForSeconds(t *testing.T) {
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
+		for _, n := range f.nodes {
+			n.frozen.shut()
+			time.AfterFunc(silence+spareTimeout+3*fleetSpread/2, n.frozen.open)
+		}
+		var callers sync.WaitGroup
+		var searched atomic.Int64
+		for _, m := range fleet {
+			callers.Go(func() {
+				appendOne(t, m.log)
+				searched.Add(min(m.dials.Load(), 1))
+			})
+		}
+		if callers.Wait(); searched.Load() > fleetSize/5 {
+			t.Errorf("%d of %d did", searched.Load(), fleetSize)
+		}
+	})
+}
+
 func TestALostNodesClientsMoveAtOnceAndReplaceTheirSparesSlowly(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
 		before := f.accepted()
@@ -229,6 +250,49 @@ func TestWritersMakeFewConnectionsWhileEveryNodeIsStarting(t *testing.T) {
 		each := float64(dials) / float64(len(fleet))
 		if t.Logf("each made %.1f connections", each); each > 4 {
 			t.Error("that is too many")
+		}
+	})
+}
+
+func TestAfterAnOutageOfEveryNodeTheAppendsGoBeforeAnySpare(t *testing.T) {
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
+		const down = time.Second
+		fleet = fleet[:200]
+		dials := func() (each float64) {
+			for _, m := range fleet {
+				each += float64(m.dials.Swap(0)) / float64(len(fleet))
+			}
+			return each
+		}
+		f.startFor(down)
+		f.refusing.Store(true)
+		time.AfterFunc(down, func() { f.refusing.Store(false) })
+		var callers sync.WaitGroup
+		for _, m := range fleet {
+			callers.Go(func() { appendOne(t, m.log) })
+		}
+		takes(t, down, down+2*time.Second, callers.Wait)
+		if each := dials(); each > 10 {
+			t.Errorf("each made %.1f attempts in the outage", each)
+		}
+		if time.Sleep(fleetSpread / 2); dials() != 0 {
+			t.Error("spares were made while other clients might have had no connection")
+		}
+		if time.Sleep(10 * fleetSpread); dials() < 0.99 {
+			t.Error("some have no spare")
+		}
+	})
+}
+
+func TestALargeFleetDoesNotGiveUpASlowHandshakeForASpare(t *testing.T) {
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, slow *gate) {
+		slow.shut()
+		f.declareLost(f.nodes[0])
+		time.Sleep(linger + fleetSpread)
+		slow.open()
+		time.Sleep(10 * fleetSpread)
+		if i := slices.IndexFunc(fleet, func(m *member) bool { return m.dials.Load() > 1 }); i >= 0 {
+			t.Errorf("a client made %d attempts", fleet[i].dials.Load())
 		}
 	})
 }

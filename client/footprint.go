@@ -7,11 +7,8 @@ import "github.com/switchyard-log/switchyard/internal/process/prefetch"
 
 // noteFootprint is called by the receiver, with the writer's lock held.
 func (s *appendStream) noteFootprint() {
-	if s.sender == nil {
-		return
-	}
-	w, stream, conn := s.w, prefetch.Of(s), prefetch.Of(s.conn)
-	w.footprint = [len(w.footprint)]prefetch.Span{stream, conn}
-	copy(w.footprint[2:], s.sender.Footprint())
+	w, stream, conn, timer := s.w, prefetch.Of(s), prefetch.Of(s.conn), prefetch.Of(s.dog.timer)
+	w.footprint = [len(w.footprint)]prefetch.Span{stream, conn, timer}
+	copy(w.footprint[3:], s.sender.Footprint())
 	s.own.Load().FetchOnArrival(stream, prefetch.Of(w), conn, prefetch.Of(&w.log.appendRetries))
 }

@@ -14,7 +14,7 @@ import (
 // ensureEpoch gives the writer an identity if it has none, or if the log may have forgotten it.
 func (w *writer) ensureEpoch() error {
 	w.mu.Lock()
-	stale, queued := w.stale(), len(w.queue.batches)
+	stale, queued := w.stale(time.Now()), len(w.queue.batches)
 	w.mu.Unlock()
 	if w.identity != nil && !stale {
 		return nil
@@ -74,8 +74,8 @@ const leastLossOutage = 2 * time.Second
 
 // wasAway reports whether a loss may have been accepted since the log last knew the writer, which should then ask before it sends
 // a new batch. If that had to be sent twice, it would be EXPIRED like one that may have landed before the loss. The lock is held.
-func (w *writer) wasAway() bool {
-	return !w.named && min(time.Since(w.lastUse), time.Since(w.checked)) >= leastLossOutage
+func (w *writer) wasAway(now time.Time) bool {
+	return !w.named && min(now.Sub(w.lastUse), now.Sub(w.checked)) >= leastLossOutage
 }
 
 // mayReplay reports whether an earlier run of the program may have used the writer's next token. An epoch
@@ -123,15 +123,17 @@ func (w *writer) useUpExpired(identity *api.Writer, used uint64) error {
 // because of a failover. The second attempt is EXPIRED, and nobody can tell whether the
 // first one landed. So the writer renews its epoch first, while nothing is unresolved.
 // A wrong clock here can cause that error again, but never a wrong answer.
-func (w *writer) stale() bool {
-	return len(w.queue.batches) > 0 && !w.queue.unresolved() && w.aged()
+func (w *writer) stale(now time.Time) bool {
+	return len(w.queue.batches) > 0 && !w.queue.unresolved() && w.aged(now)
 }
 
 // aged reports whether half of the window has passed since the writer's last use. The lock is held.
-func (w *writer) aged() bool {
-	if w.window == 0 || w.epoch != nil {
-		return false
-	}
+func (w *writer) aged(now time.Time) bool {
+	return w.window != 0 && w.epoch == nil && w.idle(now) > w.window/2
+}
+
+// idle is the time since the writer's last use. The lock is held.
+func (w *writer) idle(now time.Time) time.Duration {
 	// The monotonic clock stands still while a machine is suspended, and the wall clock does not.
-	return max(time.Since(w.lastUse), time.Since(w.lastUse.Round(0))) > w.window/2
+	return max(now.Sub(w.lastUse), now.Sub(w.lastUse.Round(0)))
 }

@@ -39,6 +39,11 @@ func (l *Log) Append(ctx context.Context, entries ...[]byte) (uint64, error) {
 	return l.shared.append(ctx, l, Batch{Entries: entries})
 }
 
+// AppendBatch is [Log.Append] for a batch with tags or conditions.
+func (l *Log) AppendBatch(ctx context.Context, b Batch) (uint64, error) {
+	return l.shared.append(ctx, l, b)
+}
+
 // Trim discards the entries before a position, and returns the trim point. That
 // is lower than asked if a cursor holds it back; the rest of the trim then
 // follows as the cursor moves.
@@ -109,7 +114,7 @@ func (l *Log) Cursors(ctx context.Context, prefix string) (map[string]uint64, er
 func (l *Log) Swap(ctx context.Context, layout *api.Layout, options ...ChangeOption) (*api.Segment, error) {
 	request := &api.SwapRequest{Log: l.name, Layout: layout, RequestId: rand.Uint64() | 1, Confirmed: confirmed(options)}
 	response, err := changeCluster(ctx, l.client, func(ctx context.Context, to *conn, a *api.Attempt) (*api.SwapResponse, error) {
-		if err := requireCommitRule(ctx, to, layout); err != nil {
+		if err := requireLayout(ctx, to, layout); err != nil {
 			return nil, err
 		}
 		request.Attempt = a

@@ -189,3 +189,22 @@ func TestTheAnswerToAResentBatchSparesAWriterItsQuestion(t *testing.T) {
 		}
 	})
 }
+
+// A node that answers by itself knows only of the last minute.
+func TestAWriterThatWasIdleForLongAsksTheSequencer(t *testing.T) {
+	for idle, want := range map[time.Duration]bool{api.MaxAskIdle - time.Second: true, api.MaxAskIdle: false} {
+		virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
+			w := log.NewWriter()
+			for _, pause := range []time.Duration{idle, 0} {
+				if _, err := w.Append(t.Context(), Batch{Entries: [][]byte{[]byte("entry")}}); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(pause)
+			}
+			requests := f.received()
+			if got := requests[len(requests)-2]; got.Batches[0].Sequence != math.MaxUint64 || got.OnlyAsks != want {
+				t.Errorf("after %v the writer sent %v", idle, got)
+			}
+		})
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -185,10 +184,12 @@ func (ns *nodes) isGone(n *node) bool {
 	return n.gone
 }
 
+// setSpread takes a node's word for the spread, which goes by its number of clients. A node that
+// has just started has none yet, though the fleet is as large as ever, so one response can lower it only a little.
 func (ns *nodes) setSpread(spread time.Duration) {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	ns.spread = spread
+	ns.spread = max(spread, ns.spread-ns.spread/8)
 }
 
 func (ns *nodes) currentSpread() time.Duration {
@@ -220,11 +221,19 @@ func (ns *nodes) lastFailure() string {
 	defer ns.mu.Unlock()
 	var recent []string
 	for _, f := range ns.failures {
-		if time.Since(f.when) <= maxConnectTimeout {
-			recent = append(recent, fmt.Sprintf("%s: %v", f.at.endpoint, api.AsError(f.why)))
+		if time.Since(f.when) > maxConnectTimeout {
+			continue
 		}
+		why := api.AsError(f.why).Message
+		if i := strings.Index(why, api.NeedsOperator); i >= 0 {
+			return why[i:]
+		}
+		recent = append(recent, f.at.endpoint+": "+why)
 	}
-	return strings.Join(recent, "; before that at ")
+	if len(recent) == 0 {
+		return ""
+	}
+	return "the last failure was at " + strings.Join(recent, "; before that at ")
 }
 
 // A connector makes a connection. It may call makeWay, to let the next attempt begin beside it.

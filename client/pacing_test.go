@@ -38,7 +38,13 @@ func TestOnlyAQuietWriterHoldsItsAppendsBehindThoseThatAreUnanswered(t *testing.
 		earlier int
 		apart   time.Duration
 		want    int
-	}{{1, 2 * ms, quietRequests}, {1, slowAnswer, 1}, {100, 2 * ms, 6}, {100, slowAnswer, 6}} {
+	}{
+		{1, 2 * ms, quietRequests},
+		{1, 220 * ms, quietRequests}, // as in a failover
+		{1, slowAnswer, 1},
+		{100, 2 * ms, 6},
+		{100, slowAnswer / 5, 6}, // The last is sent once the first is slow.
+	} {
 		virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
 			l := &numberedWriter{t: t, w: log.NewWriter(), sent: []string{""}, positions: []uint64{0}}
 			l.send(test.earlier)

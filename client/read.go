@@ -97,7 +97,8 @@ func (l *Log) Read(ctx context.Context, opts ...ReadOption) iter.Seq2[Entry, err
 	}
 }
 
-// ReadChunks is [Log.Read] for callers that do better with entries in bulk.
+// ReadChunks is [Log.Read] for callers that do better with entries in bulk. A read [WithTags] also yields chunks
+// without entries: one that says where it starts, unless it has [Since], and then one whenever it has passed entries of other tags.
 func (l *Log) ReadChunks(ctx context.Context, opts ...ReadOption) iter.Seq2[Chunk, error] {
 	return func(yield func(Chunk, error) bool) {
 		r := &reader{log: l, yield: yield, to: math.MaxUint64}
@@ -119,9 +120,12 @@ type reader struct {
 	// These are dropped once the read is placed.
 	since       *timestamppb.Timestamp
 	last, limit *uint64
+	// tags is nil unless the read is filtered. Such a read keeps what is left of its limit.
+	tags []uint64
 
 	next     uint64
 	placed   bool   // whether next is known
+	started  bool   // whether the caller has had a chunk
 	after    uint64 // the segment of the entry before next, if it is known
 	response readResponse
 	retry    retrier
@@ -132,6 +136,9 @@ type reader struct {
 
 func (r *reader) run(ctx context.Context) error {
 	c := r.log.client
+	if r.tags != nil && len(r.tags) == 0 {
+		return api.Errorf(api.Error_INVALID, "a read with tags must name at least one")
+	}
 	for {
 		from, err := c.router.acquire(ctx)
 		if ctx.Err() != nil {
@@ -168,7 +175,9 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 	dog := watchdog{conn: from, cancel: cancel, mayIdle: true}
 	defer dog.stop()
 
-	request := &api.ReadRequest{Log: r.log.name, Follow: r.follow, LogId: r.response.logID, Since: r.since, Last: r.last, Limit: r.limit}
+	request := &api.ReadRequest{
+		Log: r.log.name, Follow: r.follow, LogId: r.response.logID, Since: r.since, Last: r.last, Limit: r.limit, Tags: r.tags, KnowsTags: true, AcceptsZstd: true,
+	}
 	if request.AfterSegmentId = new(r.after); r.placed {
 		request.From = new(r.next)
 	}
@@ -207,26 +216,34 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 			return nil // The node is too old to name an end.
 		case err != nil:
 			return reason(ctx, err)
+		case chunk.filtered != (r.tags != nil):
+			return api.TooOldForTags()
 		case r.placed && chunk.Position != r.next:
 			return fmt.Errorf("the node sent position %d instead of %d", chunk.Position, r.next)
 		case !chunk.described():
 			return errors.New("the node sent spans that do not describe its entries")
 		}
-		r.next = chunk.Position + uint64(len(chunk.Entries))
-		if len(chunk.Entries) > 0 || chunk.SegmentID != 0 {
+		r.next = chunk.Next()
+		advanced := r.next > chunk.Position
+		if advanced || chunk.SegmentID != 0 {
 			r.after = chunk.SegmentID
 		}
-		if len(chunk.Entries) > 0 || r.last != nil {
+		starts := chunk.filtered && r.since == nil && !r.started
+		if advanced || r.last != nil || starts {
 			r.place(chunk.Position)
 		}
+		if r.tags != nil && r.limit != nil {
+			r.limit = new(*r.limit - min(*r.limit, uint64(len(chunk.Entries))))
+		}
 
-		if len(chunk.Entries) > 0 {
+		if advanced || starts {
+			chunk.SegmentID, r.started = r.after, true
 			r.retry.succeeded(&r.log.readRetries)
 			idleSince = time.Time{}
 			if !r.yield(chunk, nil) {
 				return nil
 			}
-			if r.next >= r.to {
+			if r.next >= r.to || r.limit != nil && *r.limit == 0 {
 				defer time.AfterFunc(linger, func() { cancel(nil) }).Stop()
 				_ = stream.RecvMsg(&r.response) // The status is next, and a connection left before it is hung up.
 				return nil
@@ -252,10 +269,13 @@ func (r *reader) stream(ctx context.Context, from *conn) error {
 // place fixes both ends of the read, given the position of its first entry. If each node took the tail anew, a reader
 // slower than the log might never reach it, and a follower of the last entries would miss those that came as it failed over.
 func (r *reader) place(first uint64) {
-	if r.limit != nil && first < r.response.end {
-		r.response.end = first + min(*r.limit, r.response.end-first)
+	if r.tags == nil {
+		if r.limit != nil && first < r.response.end {
+			r.response.end = first + min(*r.limit, r.response.end-first)
+		}
+		r.limit = nil
 	}
-	r.placed, r.to, r.since, r.last, r.limit = true, r.response.end, nil, nil, nil
+	r.placed, r.to, r.since, r.last = true, r.response.end, nil, nil
 }
 
 func (r *reader) checkTail(ctx context.Context) {

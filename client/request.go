@@ -31,21 +31,24 @@ type appendRequest struct {
 
 	settled, pipelineStart uint64
 	generation             generation
-	independent            bool
+	independent, onlyAsks  bool
 }
 
 // maxGlue is the most that a request adds to each batch's entries, and to all its batches.
-const maxGlue = 64
+const maxGlue = 72
 
-// copied encodes the request into a buffer of the pool's.
-func (r *appendRequest) copied() *[]byte {
+// maxSize is the most that the request takes when it is encoded.
+func (r *appendRequest) maxSize() int {
 	size := len(r.greeting) + maxGlue
 	for _, b := range r.batches {
 		size += b.bytes + maxGlue
 	}
-	encoded := emptyBuffer(size)
-	*encoded = r.encode(*encoded, func(glue []byte, b *batch) []byte { return append(glue, *b.encoded...) })
-	return encoded
+	return size
+}
+
+// appendTo encodes the request with a copy of its entries.
+func (r *appendRequest) appendTo(frame []byte) []byte {
+	return r.encode(frame, func(glue []byte, b *batch) []byte { return append(glue, *b.encoded...) })
 }
 
 // shared encodes the request as pieces that refer to the batches' entries.
@@ -77,19 +80,35 @@ func (r *appendRequest) encode(glue []byte, putEntries func(glue []byte, b *batc
 		} else if r.generation.set {
 			fields = appendNumber(fields, batchGeneration, r.generation.number)
 		}
+		each := 0
 		if b.each < b.entries {
-			fields = appendNumber(fields, batchEntriesEach, uint64(b.each))
+			each = b.each
+		}
+		if len(b.tags) > 0 {
+			each |= api.HasTags
+		}
+		if each != 0 {
+			fields = appendNumber(fields, batchEntriesEach, uint64(each))
 		}
 		if b.divisible() {
 			fields = appendNumber(fields, batchDivisible, 1)
 		}
+		if len(b.tags) > 0 {
+			fields = protowire.AppendVarint(protowire.AppendTag(fields, batchTags, protowire.BytesType), uint64(tagBytes*len(b.tags)))
+		}
 		glue = protowire.AppendTag(glue, requestBatches, protowire.BytesType)
 		glue = protowire.AppendVarint(glue, uint64(b.bytes+len(fields)))
 		glue = append(putEntries(glue, b), fields...)
+		for _, tag := range b.tags {
+			glue = protowire.AppendFixed64(glue, tag)
+		}
 	}
 	glue = appendNumber(glue, requestSettled, r.settled)
 	if r.independent {
 		glue = appendNumber(glue, requestIndependent, 1)
+	}
+	if r.onlyAsks {
+		glue = appendNumber(glue, requestOnlyAsks, 1)
 	}
 	if r.pipelineStart != 0 {
 		glue = appendNumber(glue, requestPipelineStart, r.pipelineStart)

@@ -23,7 +23,7 @@ import (
 //	                                      │           ^
 //	                                      └─> searching
 //
-// A settled router moves at once if the spare says so, or a call fails. The states to the right of it are for
+// A settled router moves at once if the spare says so, or a call fails, and by choice if its node is too busy as a sequencer. The states to the right of it are for
 // a node that is only suspected, because it is silent towards this client or says that it is cut off. Any
 // ordinary response from that node settles the router again.
 type router struct {
@@ -169,6 +169,9 @@ func (r *router) heard(c *conn, routing *api.Routing) {
 	case routing == nil:
 	case r.spare != nil && r.nodes.isGone(r.spare.node):
 		r.loseSpare(errLost)
+	case routing.UseSpare && r.spare != nil && r.state == settled && !r.heavy:
+		r.spare.invited = true
+		r.spare.watch.ask()
 	case r.spare == nil && r.state == settled && r.sparePause > forgiveAfter: // A node may have come back.
 		r.sparePause = 0
 		r.settle()
@@ -200,7 +203,7 @@ func (r *router) suspect(c *conn, why error, among []string) {
 	}
 	r.drop(&r.candidate)
 	r.spare.watch.ask()
-	r.enter(asking, spareTimeout+rand.N(min(3*r.nodes.currentSpread(), maxSearchSpread)+1))
+	r.enter(asking, spareTimeout+mostlyLate(min(3*r.nodes.currentSpread(), maxSearchSpread)))
 }
 
 // failed notes that a call has failed, and reports whether its connection was still the active one.
@@ -309,7 +312,7 @@ func (r *router) settle() {
 	}
 	r.sparePause = min(max(2*r.sparePause, linger), maxSparePause)
 	now, pause, wait := time.Now(), max(jitter(r.sparePause), time.Until(r.noSpareUntil)), r.randomSpread()
-	r.active.setTurn(turn{opens: now.Add(pause + r.nodes.currentSpread()/backlogShare), due: now.Add(pause + wait)})
+	r.active.setTurn(turn{barred: r.noSpareUntil, opens: now.Add(pause + r.nodes.currentSpread()/backlogShare), due: now.Add(pause + wait)})
 	r.enter(settled, pause+wait)
 }
 
@@ -387,10 +390,14 @@ func (r *router) told(c *conn, response *api.WatchNodeResponse) {
 		return
 	}
 	r.learn(response)
+	invited := c.invited
+	c.invited = false
 	switch {
 	case response.Leave:
 		r.move(errLost)
 	case r.state == settled && r.nodes.knownAs(c.node) == r.sequencer:
+		r.move(errMoving)
+	case r.state == settled && invited && response.Serving && r.active.isIdle():
 		r.move(errMoving)
 	case r.state == settled, r.state == leaving:
 	case !r.doesBetter(c, response) && r.state == asking:

@@ -4,23 +4,18 @@ import (
 	"math"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
 	"github.com/switchyard-log/switchyard/internal/process/stamps"
-	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 // sendIfReady has the next request sent, if one is ready. The lock is held, and may be released meanwhile.
-func (w *writer) sendIfReady() {
-	if s := w.stream; s != nil && s.sender != nil && !s.sending && w.queue.ready() && w.queue.inline() && !s.sendNow() {
-		return
-	}
-	w.wakeIfReady()
-}
+func (w *writer) sendIfReady(now time.Time) { w.dispatch(now, true) }
 
-// wakeIfReady is [writer.sendIfReady] by way of another goroutine. The lock is held.
-func (w *writer) wakeIfReady() {
-	switch s, delay := w.stream, w.queue.delay(); {
-	case delay == window.UntilAnswered:
+// dispatch is sendIfReady for a caller that may have sent one request already, and is then not kept for another.
+func (w *writer) dispatch(now time.Time, mayInline bool) {
+	switch s, delay := w.stream, w.queue.delay(now); {
+	case delay == window.UntilAnswered, s != nil && s.sending: // Whoever is sending looks again afterwards.
 	case delay > 0:
 		w.wakeAfter(delay)
 	case s == nil:
@@ -28,7 +23,10 @@ func (w *writer) wakeIfReady() {
 		case w.wake <- struct{}{}:
 		default:
 		}
-	case !s.sending && s.canceled.Load() == nil:
+	case s.canceled.Load() != nil || s.asking():
+	case mayInline && s.sender != nil && w.queue.inline(now):
+		s.sendNow(now)
+	default:
 		s.sending = true
 		s.helpers.Go(func() { s.sendAll(nil) })
 	}
@@ -47,33 +45,34 @@ func (w *writer) wakeAfter(delay time.Duration) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.alarmSet = false
-		w.sendIfReady()
+		w.sendIfReady(time.Now())
 	})
 }
 
-// sendNow sends one request from the calling goroutine, which never waits for the network: a goroutine is started for what the
-// kernel has no room for. It reports whether there was a request. The writer's lock is held, and is released meanwhile.
+// sendNow sends one request from the calling goroutine, which never waits for the network. A goroutine is started for
+// what the kernel has no room for, and for what has been queued meanwhile. The writer's lock is held, and is released for the write.
 //
 // To start a goroutine for every request would cost more than the write, and on a busy machine that goroutine may wait long for a core.
-func (s *appendStream) sendNow() bool {
-	request, ok := s.next()
+func (s *appendStream) sendNow(now time.Time) {
+	request, ok := s.next(now)
 	if !ok {
-		return false
+		return
 	}
-	encoded := request.copied()
+	w, frame := s.w, s.sender.Begin(request.maxSize())
+	*frame = request.appendTo(*frame)
 	s.sending = true
 	s.helpers.Add(1)
 	defer s.helpers.Done()
 
-	s.w.mu.Unlock()
-	sent := s.sender.TrySend(*encoded)
-	direct.Buffers.Put(encoded)
-	s.w.mu.Lock()
+	w.mu.Unlock()
+	sent := s.sender.TrySend(frame)
+	w.mu.Lock()
 
 	if s.sending = !sent; !sent {
 		s.helpers.Go(func() { s.sendAll(s.sender.Flush()) })
+	} else if len(w.queue.batches) > w.queue.sent {
+		w.dispatch(time.Now(), false)
 	}
-	return true
 }
 
 // sendAll goes on from a write that has had the given result. It returns when nothing is
@@ -83,10 +82,11 @@ func (s *appendStream) sendAll(err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for err == nil {
-		request, ok := s.next()
+		now := time.Now()
+		request, ok := s.next(now)
 		if !ok {
 			s.sending = false
-			if delay := w.queue.delay(); delay > 0 && delay != window.UntilAnswered {
+			if delay := w.queue.delay(now); delay > 0 && delay != window.UntilAnswered {
 				w.wakeAfter(delay)
 			}
 			return
@@ -104,13 +104,13 @@ func (s *appendStream) sendAll(err error) {
 //
 // The request has the next batches or, if they must wait, asks whether the log knows the writer. The question is a batch
 // that is out of sequence. Unlike a tail check it needs no other connection, and has keepalives.
-func (s *appendStream) next() (request appendRequest, ok bool) {
+func (s *appendStream) next(now time.Time) (request appendRequest, ok bool) {
 	w, q := s.w, &s.w.queue
-	mayBegin := s.mayBegin()
+	mayBegin := s.mayBegin(now)
 	switch {
-	case s.canceled.Load() != nil || w.closed || !q.ready() || s.asking() || q.mustWait(mayBegin) && q.unresolved():
+	case s.canceled.Load() != nil || w.closed || !q.ready(now) || s.asking() || q.mustWait(mayBegin) && q.unresolved():
 		return request, false
-	case (s.greeting == nil || !s.renewed) && w.stale():
+	case (s.greeting == nil || !s.renewed) && w.stale(now):
 		// An identity's first request goes in any case, or a round trip of half the window would stop the writer for good.
 		s.cancel(errRestart)
 		return request, false
@@ -119,15 +119,23 @@ func (s *appendStream) next() (request appendRequest, ok bool) {
 		return request, false
 	}
 	if !s.delivering {
-		s.dog.start(w.patience.timeout())
+		s.dog.startAt(now, w.patience.timeout())
 	}
 	request.greeting, s.greeting = s.greeting, nil
 	if q.mustWait(mayBegin) {
-		s.asked, q.covered = time.Now(), len(q.batches)
+		s.asked, q.covered = now, len(q.batches)
 		request.batches, request.sequence, request.independent = []*batch{{encoded: new([]byte)}}, math.MaxUint64, true
+		request.onlyAsks = w.idle(now) < api.MaxAskIdle
 		return request, true
 	}
-	request.batches, request.sequence = q.take(mayBegin)
+	s.fill(&request, now, mayBegin)
+	return request, true
+}
+
+// fill gives a request the next batches. The writer's lock is held.
+func (s *appendStream) fill(request *appendRequest, now time.Time, mayBegin int) {
+	w, q := s.w, &s.w.queue
+	request.batches, request.sequence = q.take(now, mayBegin)
 	for _, b := range request.batches {
 		if b.attempts == 1 {
 			b.foreignTerm = b.fence > 0 && b.fence < w.log.client.terms.leastFence(w.log.name, w.logID, b.generation)
@@ -135,16 +143,15 @@ func (s *appendStream) next() (request appendRequest, ok bool) {
 		stamps.In(stamps.Sent, *b.encoded)
 	}
 	request.settled, request.pipelineStart, request.generation, request.independent = q.sequence, q.pipelineStart, q.generation, w.independent
-	return request, true
 }
 
 // mayBegin is how many of the oldest batches may have their first attempt. The others
 // wait, rather than expire with those that are unresolved. The writer's lock is held.
-func (s *appendStream) mayBegin() int {
+func (s *appendStream) mayBegin(now time.Time) int {
 	switch w := s.w; {
-	case s.spent || w.queue.unresolved() && w.aged():
+	case s.spent || w.queue.unresolved() && w.aged(now):
 		return 0
-	case w.wasAway():
+	case w.wasAway(now):
 		return w.queue.covered
 	default:
 		return len(w.queue.batches)

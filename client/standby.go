@@ -23,6 +23,8 @@ func (c *Client) CreateStandby(ctx context.Context, name string, source *api.Sou
 		// An older node would ignore the source, and make an ordinary log.
 		if err := requireRelease2(ctx, to, "hold a copy of a log"); err != nil {
 			return nil, err
+		} else if err := requireLayout(ctx, to, layout); err != nil {
+			return nil, err
 		}
 		request.Attempt = a
 		return api.NewAdminClient(to).CreateLog(ctx, request)

@@ -78,7 +78,7 @@ func (r *reader) readStripes(ctx context.Context, home *node, advice stripe.Advi
 			waited = time.Since(began)
 			continue
 		}
-		r.next, r.after, waited = r.next+uint64(len(response.Entries)), response.SegmentID, 0
+		r.next, r.after, waited = response.Next(), response.SegmentID, 0
 		if more := r.yield(response.Chunk, nil); !more || r.next >= r.to {
 			return nil
 		}
@@ -106,6 +106,7 @@ func (s *stripedRead) advance(ctx context.Context, waited time.Duration) (_ *rea
 		s.start(ctx, request)
 	}
 	if chunk, ok := s.schedule.Next(); ok {
+		chunk.Entries.skip(chunk.Skip)
 		return chunk.Entries, false
 	}
 	return nil, s.stopped || s.schedule.Over()
@@ -137,7 +138,7 @@ func (s *stripedRead) start(ctx context.Context, request *shareRequest) {
 	}
 	from, wanted := s.connect(request.Node), &api.ReadRequest{
 		Log: s.log.name, LogId: s.response.logID, From: &request.From, To: new(s.to), Follow: true, AfterSegmentId: new(s.after),
-		Stripe: true, Share: &api.Share{Batches: request.Share.Batches, Slots: request.Share.Slots},
+		Tags: s.tags, KnowsTags: true, AcceptsZstd: true, Stripe: true, Share: &api.Share{Batches: request.Share.Batches, Slots: request.Share.Slots},
 	}
 	s.workers.Go(func() {
 		defer cancel()
@@ -178,7 +179,7 @@ func (s *stripedRead) fetch(ctx context.Context, from *conn, wanted *api.ReadReq
 		if err := stream.RecvMsg(response); err != nil {
 			return err
 		}
-		if !response.described() || response.Position > wanted.GetTo() || uint64(len(response.Entries)) > wanted.GetTo()-response.Position {
+		if !response.described() || response.filtered != (s.tags != nil) || response.Next() < response.Position || response.Next() > wanted.GetTo() {
 			return fmt.Errorf("the node sent a malformed chunk at position %d of a share", response.Position)
 		}
 		if ended := s.take(request, response); ended {
@@ -193,9 +194,9 @@ func (s *stripedRead) take(request *shareRequest, response *readResponse) (ended
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if response.stripes != nil {
-		s.schedule.Advise(request, *response.stripes)
+		s.schedule.Advise(*response.stripes)
 	}
-	if len(response.Entries) == 0 {
+	if response.Next() == response.Position {
 		if response.end != 0 {
 			s.schedule.Ended(request, response.end)
 			s.wake()
@@ -203,7 +204,7 @@ func (s *stripedRead) take(request *shareRequest, response *readResponse) (ended
 		return response.end != 0
 	}
 	if due := s.schedule.Got(request, stripe.Chunk[*readResponse]{
-		Entries: response, Position: response.Position, Count: uint64(len(response.Entries)), Bytes: response.size(),
+		Entries: response, Position: response.Position, Count: response.Next() - response.Position, Bytes: response.size(),
 		Segment: response.SegmentID, NextSlot: int(response.nextSlot % stripe.Slots),
 	}); due {
 		s.wake()

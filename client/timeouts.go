@@ -46,11 +46,22 @@ func stretch(timeout time.Duration, timedOut int) time.Duration { return timeout
 // jitter draws a time between half of d and all of it.
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2+1) }
 
+// mostlyLate draws a time of up to d, of which only an eighth of the draws are in the first half. A cluster that
+// is paused for part of d then wakes to few connections, and a client whose nodes are truly lost waits no longer than d.
+func mostlyLate(d time.Duration) time.Duration { return max(rand.N(d+1), rand.N(d+1), rand.N(d+1)) }
+
 // An outage paces connection attempts while no node answers. Each attempt, and the pause
 // before it, is in proportion to how long the outage has lasted, so both grow exponentially.
 type outage struct {
 	began, lastAttempt time.Time
+	attempts           int
 }
+
+// After so many failed attempts, it is likelier that the whole cluster is down than that each of those nodes is.
+const wideAttempts = 3
+
+// wide reports whether every other client of the cluster is probably trying to connect too.
+func (o *outage) wide() bool { return o.attempts > wideAttempts }
 
 // begin notes that the client has needed an answer since a time, unless it knows of this outage already.
 // An idle client makes no attempt after a failure, and hears no answer that would end its outage. So that is forgotten before it counts as long.
@@ -63,10 +74,17 @@ func (o *outage) begin(since time.Time) {
 func (o *outage) end() { *o = outage{} }
 
 // attempt returns the pause before the next attempt, and that attempt's timeout.
+//
+// When a large fleet connects all at once, its attempts keep the nodes from starting, and then queue
+// for their handshakes. An attempt that is given up has wasted its part of one. So they are fewer, and wait longer.
 func (o *outage) attempt(leastTimeout, spread time.Duration) (pause, timeout time.Duration) {
 	lasted := time.Since(o.began)
-	if !o.lastAttempt.IsZero() {
+	if o.attempts++; !o.lastAttempt.IsZero() {
 		pause = jitter(min(time.Millisecond+lasted/2, maxConnectPause+spread)) - time.Since(o.lastAttempt)
+	}
+	if o.wide() {
+		pause = max(pause, rand.N(min(spread/4, 2*maxConnectPause)+1)-time.Since(o.lastAttempt))
+		leastTimeout = max(leastTimeout, min(spread, longOutage))
 	}
 	o.lastAttempt = time.Now().Add(max(pause, 0))
 	return pause, min(max(lasted, leastTimeout), maxConnectTimeout)
@@ -82,9 +100,9 @@ type activity struct {
 	before, since uint64
 }
 
-func (a *activity) quiet(sends uint64) bool {
-	if age := time.Since(a.turned); age >= time.Second {
-		a.turned, a.before, a.since = time.Now(), a.since, sends
+func (a *activity) quiet(now time.Time, sends uint64) bool {
+	if age := now.Sub(a.turned); age >= time.Second {
+		a.turned, a.before, a.since = now, a.since, sends
 	}
 	return sends-a.before < busySends
 }

@@ -20,40 +20,38 @@ type trust struct {
 	current func() *tls.Config
 
 	mu       sync.Mutex
-	given    *tls.Config                      // by current, last time
-	made     credentials.TransportCredentials // of given
-	accepted bool                             // some node's certificate ever was
-	refused  map[string]error                 // by endpoint, since the last verdict
+	given    *tls.Config      // by current, last time
+	sessions *sessions        // of given
+	accepted bool             // some node's certificate ever was
+	refused  map[string]error // by endpoint, since the last verdict
 }
 
 func newTrust(current func() *tls.Config) *trust {
 	if current == nil {
 		current = func() *tls.Config { return nil }
 	}
-	t := &trust{current: current, refused: map[string]error{}}
-	t.TransportCredentials = t.credentials()
-	return t
+	return &trust{TransportCredentials: credentials.NewTLS(current()), current: current, refused: map[string]error{}}
 }
 
 // credentials returns those for one handshake. New settings start with no sessions, which an old authority may have vouched for.
-func (t *trust) credentials() credentials.TransportCredentials {
+func (t *trust) credentials(endpoint string) credentials.TransportCredentials {
 	given := t.current()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.made == nil || given != t.given {
-		config := cmp.Or(given.Clone(), new(tls.Config))
-		if config.ClientSessionCache == nil {
-			config.ClientSessionCache = tls.NewLRUClientSessionCache(0)
-		}
-		t.given, t.made = given, credentials.NewTLS(config)
+	if t.sessions == nil || given != t.given {
+		t.given, t.sessions = given, newSessions(cmp.Or(given.Clone(), new(tls.Config)))
 	}
-	return t.made
+	host, _, err := net.SplitHostPort(endpoint)
+	if err != nil {
+		host = endpoint
+	}
+	return credentials.NewTLS(t.sessions.settingsFor(host))
 }
 
 func (t *trust) Clone() credentials.TransportCredentials { return t }
 
 func (t *trust) ClientHandshake(ctx context.Context, endpoint string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := t.credentials().ClientHandshake(ctx, endpoint, raw)
+	conn, info, err := t.credentials(endpoint).ClientHandshake(ctx, endpoint, raw)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if refusal, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {

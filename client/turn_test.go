@@ -83,6 +83,25 @@ func TestAClusterThatStaysSlowBringsNoTurnForward(t *testing.T) {
 	})
 }
 
+func TestABacklogBehindNodesThatRespondBringsNoTurnForward(t *testing.T) {
+	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
+		f.locked(func() { f.spread = time.Minute }) // No turn is due within the first eighth of that.
+		for _, m := range fleet {
+			m.log.client.nodes.setSpread(time.Minute)
+		}
+		f.keepalive.Store(int64(api.Keepalive))
+		failOver(t, f, fleet, ms)
+		before := f.accepted()
+		for _, n := range f.nodes {
+			n.holding.shut()
+			time.AfterFunc(900*ms, n.holding.open)
+		}
+		if appendWithEach(t, fleet); f.accepted() != before {
+			t.Errorf("the backlog brought %d connections", f.accepted()-before)
+		}
+	})
+}
+
 func TestANodeThatIsBackWithinTheSpreadIsNotTheFirstChoiceForASpare(t *testing.T) {
 	ns := newNodes([]string{"lost", "active", "other"}, options{})
 	lost, c, other := ns.all[0], &conn{node: ns.all[1]}, ns.all[2]
@@ -131,9 +150,6 @@ func TestAClientWhoseTurnFailsWhileItWaitsForAnAnswerTriesAnotherNode(t *testing
 }
 
 func TestClientsLeaveANodeSoonThatIsLostJustAfterAnother(t *testing.T) {
-	if knownbug.Open(t, "second-fault-finds-no-spare") {
-		return
-	}
 	withFleet(t, func(t *testing.T, f *fakeCluster, fleet []*member, _ *gate) {
 		f.locked(func() { f.spread = 7 * time.Second }) // So it is with 60,000 clients.
 		appendWithEach(t, fleet)
@@ -141,6 +157,28 @@ func TestClientsLeaveANodeSoonThatIsLostJustAfterAnother(t *testing.T) {
 		f.nodes[1].frozen.shut()
 		f.declareLost(f.nodes[1])
 		takes(t, 0, 500*ms, func() { appendWithEach(t, fleet) })
+	})
+}
+
+func TestFollowersLeaveANodeSoonThatIsLostJustAfterAnother(t *testing.T) {
+	if knownbug.Open(t, "second-fault-finds-no-spare") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startInMemory(t, 3, 1<<10)
+		f.locked(func() { f.spread, f.entries = time.Minute, [][]byte{{0}} }) // The follower has no spare yet.
+		var began time.Time
+		for entry, err := range f.dial(t).Log("log").Read(t.Context(), Follow(), To(2)) {
+			if must(t, err); entry.Position == 0 {
+				f.nodes[0].frozen.shut()
+				f.declareLost(f.nodes[0])
+				f.locked(func() { f.entries = append(f.entries, []byte{1}) })
+				began = time.Now()
+			}
+		}
+		if took := time.Since(began); took >= silence {
+			t.Errorf("it took %v", took)
+		}
 	})
 }
 
@@ -157,6 +195,21 @@ func TestAClientMakesNoSpareWhileOthersWaitForTheirHandshakes(t *testing.T) {
 		}
 		if time.Sleep(backlog + time.Second); f.accepted() != before+1 {
 			t.Errorf("it has made %d more connections", f.accepted()-before)
+		}
+	})
+}
+
+func TestASlowNodeBringsNoTurnForwardWhileOthersWaitForTheirHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startInMemory(t, 3, 1<<10)
+		f.locked(func() { f.backlog = 10 * time.Second })
+		log := f.dialWith(t, InOrder(), WithDialer(f.dialInMemory)).Log("log")
+		appendOne(t, log)
+		before := f.accepted()
+		f.nodes[0].frozen.shut()
+		time.AfterFunc(time.Second, f.nodes[0].frozen.open)
+		if appendOne(t, log); f.accepted() != before {
+			t.Error("it has made its spare")
 		}
 	})
 }

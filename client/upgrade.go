@@ -8,15 +8,9 @@ import (
 
 // ConfirmUpgrade raises the cluster version once every node has been upgraded, and returns it.
 // It must be [Confirmed] unless there is nothing to do, since no node can go back to an older build afterwards.
-// Every log that has the commit rule [api.CommitFast] is first swapped to the default.
 func (c *Client) ConfirmUpgrade(ctx context.Context, options ...ChangeOption) (uint32, error) {
-	return c.ConfirmUpgradeKeepingFast(ctx, nil, options...)
-}
-
-// ConfirmUpgradeKeepingFast is [Client.ConfirmUpgrade], but leaves some logs on their commit rule.
-func (c *Client) ConfirmUpgradeKeepingFast(ctx context.Context, logs []string, options ...ChangeOption) (uint32, error) {
 	response, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.ConfirmUpgradeResponse, error) {
-		return api.NewAdminClient(to).ConfirmUpgrade(ctx, &api.ConfirmUpgradeRequest{Attempt: a, Confirmed: confirmed(options), KeepFast: logs})
+		return api.NewAdminClient(to).ConfirmUpgrade(ctx, &api.ConfirmUpgradeRequest{Attempt: a, Confirmed: confirmed(options)})
 	})
 	return response.GetClusterVersion(), err
 }
@@ -34,6 +28,18 @@ func requireRelease2(ctx context.Context, to *conn, purpose string) error {
 	node, err := api.NewLogClient(to).GetRevision(ctx, &api.GetRevisionRequest{})
 	if err == nil && node.ClusterId == "" {
 		return api.Errorf(api.Error_INVALID, "the cluster is too old to %s: upgrade every node, and run 'switchyard upgrade confirm' unless one is down", purpose)
+	}
+	return err
+}
+
+// requireLayout refuses to send a node a layout of which it would drop a part without a word.
+func requireLayout(ctx context.Context, to *conn, layout *api.Layout) error {
+	if codec := layout.GetCompress(); codec == "" || codec == api.CompressNone {
+		return requireCommitRule(ctx, to, layout)
+	}
+	node, err := api.NewLogClient(to).GetRevision(ctx, &api.GetRevisionRequest{})
+	if err == nil && node.ClusterVersion == 0 {
+		return api.Errorf(api.Error_INVALID, "the cluster is too old to compress: upgrade every node, and run 'switchyard upgrade confirm'")
 	}
 	return err
 }

@@ -12,19 +12,29 @@ type watchdog struct {
 	cancel context.CancelCauseFunc
 	// mayIdle is set if the node may have nothing to send but keepalives, so that a short silence says nothing of it.
 	mayIdle bool
+	// probe, if set, asks the node for a sign of life. See [turn].
+	probe func()
 
 	// Guarded by the connection's lock.
 	timer   *time.Timer
 	alarm   time.Time // when the timer goes off; zero if it will not
 	listed  bool      // among the connection's waiting calls
 	running bool
-	began   time.Time // less what earlier calls had waited for the same silence
-	timeout time.Duration
-	heard   uint64 // the connection's count, when last looked at
+	probed  bool // in this wait
+	// excused is added to the wait for a probe's response, if this process was itself late in sending the probe.
+	excused time.Duration
+	// extended is set once the timeout has been lengthened because this process was late.
+	extended bool
+	began    time.Time // less what earlier calls had waited for the same silence
+	timeout  time.Duration
+	heard    uint64 // the connection's count, when last looked at
 }
 
 // start waits for a response, and suspects the node after a timeout. It does nothing if the watchdog is running.
-func (d *watchdog) start(timeout time.Duration) {
+func (d *watchdog) start(timeout time.Duration) { d.startAt(time.Now(), timeout) }
+
+// startAt is start for a caller that has just read the clock.
+func (d *watchdog) startAt(now time.Time, timeout time.Duration) {
 	c := d.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -40,8 +50,8 @@ func (d *watchdog) start(timeout time.Duration) {
 	if !d.listed {
 		c.waiting[d], d.listed = struct{}{}, true
 	}
-	now := time.Now()
 	d.running, d.began, d.timeout, d.heard = true, now, timeout, c.heard
+	d.probed, d.excused, d.extended = false, 0, false
 	if !c.silentTo.IsZero() {
 		uncounted := max(now.Sub(c.silentTo)-silence/2, 0)
 		d.began = c.silentFrom.Add(uncounted)
@@ -51,21 +61,29 @@ func (d *watchdog) start(timeout time.Duration) {
 	}
 }
 
-// nextAlarm is when the wait times out, or brings the connection's turn forward. The connection's lock is held.
+// nextAlarm is when the wait times out, calls for a probe, or brings the connection's turn forward. The connection's lock is held.
 func (d *watchdog) nextAlarm() time.Time {
 	due := d.began.Add(d.timeout)
-	if early, ok := d.conn.turn.early(d.began); ok && !d.mayIdle && early.Before(due) {
-		return early
+	early, ok := d.conn.turn.early(d.began, d.probe != nil)
+	switch {
+	case !ok || d.mayIdle || !early.Before(due):
+		return due
+	case d.mayProbe():
+		return d.began.Add(early.Sub(d.began) / 2)
 	}
-	return due
+	return early.Add(min(d.excused, due.Sub(early)))
 }
+
+func (d *watchdog) mayProbe() bool { return d.probe != nil && !d.probed }
 
 // setAlarm sets the timer. The connection's lock is held.
 func (d *watchdog) setAlarm(at time.Time) {
-	if d.alarm = at; d.timer == nil {
-		d.timer = time.AfterFunc(time.Until(at), d.expire)
+	now := time.Now()
+	wait := max(at.Sub(now), 0)
+	if d.alarm = now.Add(wait); d.timer == nil {
+		d.timer = time.AfterFunc(wait, d.expire)
 	} else {
-		d.timer.Reset(time.Until(at))
+		d.timer.Reset(wait)
 	}
 }
 
@@ -99,7 +117,7 @@ func (d *watchdog) answered() {
 	d.conn.mu.Lock()
 	defer d.conn.mu.Unlock()
 	if d.running {
-		d.conn.turn.answered(d.began)
+		d.conn.turn.answered(d.began, d.probed)
 	}
 	d.running = false
 }
@@ -107,10 +125,17 @@ func (d *watchdog) answered() {
 func (d *watchdog) expire() {
 	c := d.conn
 	c.mu.Lock()
-	waited, alive := time.Since(d.began), c.heard != d.heard
+	waited, late, alive := time.Since(d.began), max(time.Since(d.alarm), 0), c.heard != d.heard
+	// If this process is paused or starved, the response may be waiting to be read, and another connection would only give it more to do.
+	if d.running && waited >= d.timeout && late > linger && !d.extended {
+		d.extended, d.timeout = true, waited+min(late, silence)
+	}
 	due := d.running && waited >= d.timeout
-	hurry := d.running && !due && !time.Now().Before(d.nextAlarm())
-	if hurry {
+	overdue := d.running && !due && !time.Now().Before(d.nextAlarm())
+	probe := overdue && d.mayProbe()
+	if probe {
+		d.probed, d.excused = true, (1+slowFactor)*late
+	} else if overdue {
 		c.turn = turn{}
 	}
 	switch {
@@ -125,7 +150,9 @@ func (d *watchdog) expire() {
 	stalled := waited >= d.timeout+stall
 	c.mu.Unlock()
 	switch {
-	case hurry:
+	case probe:
+		d.probe()
+	case overdue:
 		c.router.hurry(c)
 	case !due:
 	case alive && stalled: // The node answers other calls, so it is this one's connection or its log that is stuck.

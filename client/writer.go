@@ -16,6 +16,8 @@ import (
 type Batch struct {
 	// Entries may be empty, to raise the fence or check a condition.
 	Entries [][]byte
+	// Tags has one for each entry, or none if all are 0. A reader can ask for the entries of some tags: see [WithTags].
+	Tags []uint64
 	// ExpectTail, if set, fails the batch with [ErrWrongTail] unless it is the tail.
 	ExpectTail *uint64
 	// Fence fails the batch with [ErrFenced] if it is below the log's fence, and
@@ -74,7 +76,7 @@ type writer struct {
 	mu sync.Mutex
 	// closed is set by Close, and soon after the client is closed. An append looks here and not at ctx, which lies elsewhere in memory.
 	closed    bool
-	footprint [8]prefetch.Span // of a send: see [appendStream.noteFootprint]
+	footprint [10]prefetch.Span // of a send: see [appendStream.noteFootprint]
 	queue     queue
 	stream    *appendStream // the one that is open, if any
 	router    *router       // nil until the writer is heavy enough to have its own
@@ -195,8 +197,9 @@ func (l *Log) NewWriter(opts ...WriterOption) *Writer {
 // If Send returns an error, the batch is not appended and done is not called.
 // Otherwise done, unless nil, is called exactly once, with the position of the
 // first entry or with an error. The calls come one at a time, in order, from
-// the writer's goroutine or from Close, so a slow one delays the rest. They may use TrySend,
-// but not the writer's methods that block.
+// one of the client's goroutines or from Close, so a slow one delays the rest. They may use TrySend,
+// but not the writer's methods that block. In a process with over 500 writers, the first of a writer's
+// calls that are slow may delay other writers' too, by up to 10 ms.
 func (w *Writer) Send(ctx context.Context, b Batch, done func(position uint64, err error)) error {
 	if err := b.checkSize(); err != nil {
 		return err
@@ -229,7 +232,13 @@ func (w *Writer) TrySend(b Batch, done func(position uint64, err error)) error {
 var errFull = api.Errorf(api.Error_REFUSED, "the writer's buffer is full: try again later")
 
 func (b Batch) checkSize() error {
+	if len(b.Tags) > 0 && len(b.Tags) != len(b.Entries) {
+		return api.Errorf(api.Error_INVALID, "%d entries cannot have %d tags: give one for each, or none", len(b.Entries), len(b.Tags))
+	}
 	size := 0
+	if anyTag(b.Tags) {
+		size = api.TagBytes(len(b.Tags))
+	}
 	for _, entry := range b.Entries {
 		size += len(entry)
 	}
@@ -259,10 +268,11 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 	}
 	w.queue.push(b, done)
 	w.accepted++
+	now := time.Now()
 	if w.queue.quiet || w.queue.window.Len() == 0 {
-		w.queue.quiet = w.activity.quiet(w.accepted)
+		w.queue.quiet = w.activity.quiet(now, w.accepted)
 	}
-	w.sendIfReady()
+	w.sendIfReady(now)
 	return nil, nil
 }
 
@@ -327,8 +337,8 @@ func (w *writer) finish(batches []*batch) {
 	}
 }
 
-// run is the writer's goroutine. It runs one stream after another, and makes
-// every call of a done but those of Close.
+// run is the writer's goroutine. It runs one stream after another. Every call of a done but
+// those of Close is made by it, or for it while it waits in [direct.Stream.Serve].
 func (w *writer) run() {
 	defer w.makeWay()
 	defer w.failAll(unknownOutcome(ErrClosed))
@@ -374,7 +384,7 @@ func (w *writer) acquire() (*conn, error) {
 func (w *writer) awaitWork() bool {
 	for w.ctx.Err() == nil {
 		w.mu.Lock()
-		ready := w.queue.ready()
+		ready := w.queue.ready(time.Now())
 		w.mu.Unlock()
 		if ready {
 			return true
@@ -429,7 +439,7 @@ func (w *writer) failUnresolved(err error) {
 	w.mu.Lock()
 	var failed []*batch
 	for w.queue.unresolved() {
-		b := w.queue.pop()
+		b := w.queue.pop(time.Now())
 		b.err = unknownOutcome(err)
 		w.fail(b.err)
 		failed = append(failed, b)

@@ -36,13 +36,19 @@ func TestTutorial(t *testing.T) {
 		endpoints = append(endpoints, fmt.Sprintf("127.0.0.1:%d", port+10*i))
 	}
 	follow(t, []string{"SWITCHYARD_ENDPOINTS=" + strings.Join(endpoints, ",")},
-		strings.NewReplacer("switchyard dev ", fmt.Sprintf("switchyard dev --port %d ", port)), "tutorial.md")
+		strings.NewReplacer("switchyard dev ", fmt.Sprintf("switchyard dev --port %d ", port)), "guide/tutorial.md")
 }
 
 func TestHTTP(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, localcluster.Config{Nodes: 4, NodeArgs: localtest.NoFalseFailovers})
-	follow(t, []string{"NODE=" + cluster.Node("n2").HTTP}, strings.NewReplacer(), "api.md")
+	follow(t, []string{"NODE=" + cluster.Node("n2").HTTP}, strings.NewReplacer(), "http.md")
+}
+
+func TestTags(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, localcluster.Config{Nodes: 3})
+	follow(t, []string{"SWITCHYARD_ENDPOINTS=" + strings.Join(cluster.Endpoints(), ",")}, strings.NewReplacer(), "tags.md")
 }
 
 // The documents' machines become loopback addresses, and testdata/ssh reaches them.
@@ -51,11 +57,11 @@ func TestProductionAndRunbooks(t *testing.T) {
 		t.Skip("only Linux has many loopback addresses")
 	}
 	t.Parallel()
-	for i, document := range []string{"runbooks.md", "restore.md"} {
-		t.Run(document, func(t *testing.T) {
+	for i, document := range []string{"guide/operate.md", "restore.md"} {
+		t.Run(filepath.Base(document), func(t *testing.T) {
 			t.Parallel()
 			network := fmt.Sprintf("127.%d.%d.", 1+rand.N(254), 2*rand.N(128)+i)
-			follow(t, nil, strings.NewReplacer("10.0.0.", network), "production.md", document)
+			follow(t, nil, strings.NewReplacer("10.0.0.", network), "guide/deploy.md", document)
 		})
 	}
 }
@@ -65,6 +71,17 @@ func TestEveryErrorIsDocumented(t *testing.T) {
 	for code, name := range api.Error_Code_name {
 		if code != 0 {
 			assert.Contains(t, text, "| `"+name+"` |")
+		}
+	}
+}
+
+func TestTheGuidesCodeIsFromTheExamples(t *testing.T) {
+	for page, example := range map[string]string{"programming": "orders", "database": "counter"} {
+		program := read(t, "../examples/"+example+"/main.go")
+		code := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(read(t, "guide/"+page+".md"), -1)
+		require.NotEmpty(t, code, page)
+		for _, match := range code {
+			assert.Contains(t, program, match[1], page)
 		}
 	}
 }
@@ -93,7 +110,7 @@ func TestEachPodMountsOnlyItsOwnKey(t *testing.T) {
 
 func TestLinksLeadSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]*))?\)`)
-	for _, pattern := range []string{"../*.md", "../*/*.md", "../journal/*/*.md"} {
+	for _, pattern := range []string{"../*.md", "../*/*.md", "../journal/*/*.md", "guide/*.md", "../test/*/*.md", "../clients/*/*.md", "../tools/etcd/*/*.md"} {
 		documents, err := filepath.Glob(pattern)
 		require.NoError(t, err)
 		for _, document := range documents {

@@ -1,7 +1,15 @@
 # Journal
 
-Each key decision has one page. It opens with the question, the answer, whether that still stands, and the commits that hold the options. Then come every option, figure and wrong guess.
-A figure is of the build that it names (some between `66ff66f` and `4357a2b` are not in the history, which has that work by area), and [performance](../docs/performance.md) has the present ones. The first version that worked from end to end is [`a836454`](runs/baseline.md).
+The journal says why Switchyard is as it is. Each key decision has one page, with the problem, every option that was tried, its figures, and the wrong guesses.
+A figure is of the build that it names, and [the manual](../docs/performance.md) has the present ones. Some commits between `66ff66f` and `4357a2b` are not in the history, which has that work by area.
+
+| To | Go to |
+|---|---|
+| Understand the design | [The ten decisions that matter most](#the-ten-decisions-that-matter-most) |
+| Find something to work on | [What is left open](#what-is-left-open) |
+| See what was tried before you change something | [The decisions, by subject](#by-subject) |
+| See how a figure or a promise was checked | [The runs](#the-runs) |
+| Look up a bug or a release | [The bugs](#the-bugs), and [the releases](releases) |
 
 ## The ten decisions that matter most
 
@@ -12,21 +20,34 @@ A figure is of the build that it names (some between `66ff66f` and `4357a2b` are
 5. [How is a disk that has gone back in time noticed?](vouching.md)
 6. [How is an append made exactly once in bounded memory?](deduplication.md)
 7. [How is a torn write told from lost data?](disk-format.md)
-8. [How do five nodes serve 60,000 connections?](direct-transport.md)
-9. [What crosses the sequencer's link?](relaying.md)
+8. [How do a few nodes serve 60,000 connections?](direct-transport.md)
+9. [How can an append wait for one fsync, and still survive a rollback?](fourth-copy.md)
 10. [How do twelve readers each get the whole log?](fan-out.md)
 
 ## What is left open
 
-The [bugs](#the-bugs) are at the end of this page. Beside those:
+[The known issues](../docs/known-issues.md) list the open bugs, and [another page](runs/admitted.md#not-settled) has the failures that nobody has explained. Beside those:
 
-- **[The large log](runs/large-log.md) has been read back from end to end only at 18 GB, on one machine.** The run at full size lost eight machines to its host, and should be repeated.
-- Twelve readers on separate machines [do not keep up at peak](fan-out.md), and on steady links of a gigabit they [lag eight times as much](fan-out.md#capped-links-again-on-one-machine) as with the tree. On a machine that is short of processor time, one that is far behind [may not catch up](fan-out.md#limits) until the load falls.
-- With 60,000 clients [the targets for latency and CPU are missed](many-connections.md#the-headline-benchmark), a blackout's backlog [drains slowly on slow storage](many-connections.md#what-limits-it), and a stream's request [may wait unread for seconds](queued-streams.md#a-backlog-that-did-not-drain).
-- At peak a failover [misses its target](failure-detection.md#the-release) by a few milliseconds, and a reader now and then falls a second or two behind in one. Twenty calm minutes have not been run since the votes last changed.
-- Two ways of leaving a node under partial cuts are new, and were tried with a few thousand clients and not 60,000: moving to a node that is only in touch, and a tail check that fails after a second. A swap that stays pending keeps heavy writers' spares away from the standby.
-- [The suite](runs/suite.md#fourteen-that-failed-now-and-then) still has checks that never run, and simulated scenarios that pass only with some seeds.
+**Speed**
+
+- **With 60,000 clients, [the targets for latency and CPU are missed](../docs/performance.md).** [The stages of an append](runs/where-the-time-goes-on-one-machine.md) show where the time goes, on a machine that this load nearly fills.
+- **[Separate machines have not carried the peak](runs/where-the-time-goes.md)**, and neither did bare programs on them. Twelve readers fell behind there at half of it.
+- At peak [a failover misses its target](failure-detection.md#the-release) by some milliseconds, even with few clients. With many, [a second fault](early-spares.md) and [a storm of reconnections](reconnection-storms.md) cost seconds.
+- Repair and balancing [more than doubled the appends' p99](runs/two-terabytes.md), and [what now holds them back](pressure.md) has not been measured at peak.
+- [Each log syncs its own file](ten-thousand-logs.md), which limits a cluster with thousands of busy logs.
 - A flood within a principal's share, or of TLS handshakes, [can triple another log's p99](admission.md).
+- Only the Go client reads by stripes, and [readers that are far apart share no fetch](fan-out.md#limits).
+
+**Not yet shown**
+
+- [2 TB has been read back once](runs/two-terabytes.md), in one machine's memory and with an earlier build. The [run on real disks](runs/large-log.md) lost eight machines to its host at 265 GB, and should be repeated. [This release read 200 GB back](runs/large-log-0.3.0.md), also in memory.
+- Partial network cuts were tried with a few thousand clients, and not with 60,000.
+- [The suite](runs/suite.md#fourteen-that-failed-now-and-then) has checks that never run, and simulated scenarios that pass only with some seeds.
+
+**Design**
+
+- The Kafka gateway [cannot tell a consumer with a bare offset of a fork](bugs/kafka-bare-offset.md), or [always recognise a producer's first batch](bugs/kafka-first-batch-repeats.md).
+- `fast` [is weaker than `witnessed` in two cases](fourth-copy.md#what-it-keeps), and a reboot beside a dead node [waits for an operator](bugs/restart-beside-dead-node.md) on three nodes.
 
 ## By subject
 
@@ -42,6 +63,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | Failure detection and placement | |
 |---|---|
 | [Failure detection](failure-detection.md) | A majority decides that a node is lost, and a load test that it is slow. One decaying penalty keeps logs off it |
+| [Steal time](steal.md) | Busy logs and heavy readers leave a virtual machine whose host withholds its processors |
 | [Bad disks](bad-disks.md) | One fsync tells a hung, dead or slow disk, which is then a failed machine |
 | [Health checks on a long chain](long-chains.md) | A census of where segments are stored, and a sync that waits for the watch |
 | [The balancer, and drains](balancer.md) | The least movement that is fair, by pure plans that come to rest |
@@ -57,16 +79,19 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | The append path | |
 |---|---|
 | [One loop](one-loop.md) | A node's logic runs on one loop, so that the simulator drives the code that ships |
-| [The fourth copy](fourth-copy.md) | A rule that would wait for one fsync and be nearly as safe as the witnesses. It is modelled, and not built |
-| [The commit rule](commit-rule.md) | A batch that all replicas have needs no witnesses, so an append can wait for one fsync. That is not the default |
+| [The fourth copy](fourth-copy.md) | The default commit rule, which waits for one fsync and is nearly as safe as the witnesses |
+| [The commit rule](commit-rule.md) | A batch that all replicas have needs no witnesses, so an append can wait for one fsync. It lost entries, and the fourth copy replaced it |
 | [Late replicas and light clusters](degraded.md) | A follower that limps is replaced within a second, and bystanders send fewer heartbeats |
 | [The data path](data-path.md) | Where an append's time goes |
 | [Batches without garbage](pooled-batches.md) | A batch lies in one pooled buffer from the cut to the disk, and a backlog is cut by halves |
 | [One flow window](flow-window.md) | Small messages are spaced by time and not by count, in the client, the gateway and the sequencer |
 | [Rounds and credit](credit.md) | Requests reach the loop in rounds and make no garbage, and the gateway's window is the only credit |
-| [Taking turns in an overload](taking-turns.md) | A crowded node's writers send 8 KiB at a time, and one that is refused keeps its place |
+| [Taking turns in an overload](taking-turns.md) | A crowded node's writers send 8 KiB at a time |
+| [Slowness is waiting](waiting.md) | No writer with tokens is refused while its log advances, reconnections are patient, and light clients leave a busy sequencer's node |
 | [Rolls under overload](rolls-under-overload.md) | An overloaded log drains before it rolls, its node remembers that its link is full, and readers make way |
 | [Between nodes](between-nodes.md) | Framed TCP, since gRPC costs a fifth more CPU |
+| [From the cut to the commit](cut-to-commit.md) | Waits for a processor were taken for a full link and for a slow replica |
+| [Handovers that nobody asked for](busy-copies.md) | A busy copy has three seconds to catch up. False verdicts on the sequencer remain |
 | [Relaying](relaying.md) | The sequencer sends each byte once, down a chain that a silent relay does not stop |
 | [Deduplication](deduplication.md) | The table forgets only by time and pushes back when full, and a pipeline stops at its first failure |
 | [An entry's time, fence and batch](entry-api.md) | The time goes by a majority of the clocks, and responses describe entries in spans |
@@ -81,8 +106,14 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 |---|---|
 | [Pushing to followers](push.md) | Replicas feed the readers' nodes, the sequencer pushes the commit point, and a reader has a standing share at each node |
 | [Fan-out](fan-out.md) | Heavy readers take stripes from several nodes, and only what the appends leave. It replaced a tree |
+| [Patient readers, and one measure of pressure](pressure.md) | Readers wait for late servers and yield to a backlog. Three measured waits hold back readers and repair |
+| [Weak stripe servers](weak-stripe-servers.md) | A server that the others outrun loses slots within a second, and no request that is far ahead is dropped |
 | [Classes of reads](read-classes.md) | Bounded queues with guaranteed rates replace four feedback loops |
 | [Lookups](lookups.md) | One old entry costs 23 KiB of disk reads, however it was batched |
+| [Batch format 4](batch-format-4.md) | Columns, for compression and tags |
+| [Compression](compression.md) | One zstd frame for each batch, made off the loop and sent to readers as it is. A log must ask for it |
+| [Tags and filtered reads](tags.md) | The node filters last, and each response says which positions it covers. Shards need stripes too |
+| [The index of tags](tag-index.md) | Sorted chunks beside each copy, which can only prove that batches lack a tag |
 | [Tail rounds](tail-rounds.md) | Several rounds are out at once, evenly spaced |
 
 | Many connections, and the clients | |
@@ -90,7 +121,11 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The headline's bottleneck](headline-bottleneck.md) | With the new data path the machine is still full, and the gap to a bare program is in user space |
 | [Connections that are in no cache](cold-connections.md) | Prefetching, huge pages and shared rounds take 7 µs off an append, and the sequencer's loop is next |
 | [A busy loop](busy-loop.md) | A busy sequencer took its own delays for a late replica and a full link. Encoding away from the loop gained nothing |
+| [The sequencer's share of an append](sequencer-loop.md) | One lookup for a writer, submissions in columns that are unpacked before the loop, and writes after it |
+| [What follows a kill under 60,000 clients](after-a-kill.md) | Readers no longer yield to a failover's backlog, and a writer probes its node before it dials |
 | [A second fault, while clients have no spare](early-spares.md) | A client whose answer is overdue makes its spare early. The first version fed on itself |
+| [Resuming a TLS session at any node](session-tickets.md) | Nodes lend each other their ticket keys. A handshake costs a quarter less |
+| [Cores of their own, in the benchmarks](own-cores.md) | Waiting for each other's cores is up to a quarter of the headline's latency |
 | [Measuring stages](measuring-stages.md) | Marks in sampled entries, run queues and a lean load say where an append waits |
 | [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
 | [The direct transport](direct-transport.md) | The busiest calls skip HTTP/2, and a few epoll loops serve thousands of writers |
@@ -102,15 +137,22 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The admission gate](admission.md) | Every call takes a token from its principal's share |
 | [Fresh memory](memory.md) | A page that was never touched can cost more than a sync |
 | [The clients](client.md) | Batching for fast writers, and one Python implementation for asyncio and threads |
-| [The client's append path](client-append-path.md) | The caller writes, nothing is allocated, and neither idleness nor a move costs a round trip |
+| [The client's append path](client-append-path.md) | The caller writes, nothing is allocated, and a move costs no round trip |
+| [An idle writer's question](idle-question.md) | A busy gateway answers it, when another writer's append commits |
+| [What a calm append waits for](no-rests.md) | Pollers no longer rest between rounds. Twenty other options gained little, since what is saved goes on smaller batches |
+| [The Go writer's cost among thousands](slim-writer.md) | One goroutine receives for a crowd of streams. It saves a twentieth, and the bare program stays far off |
 | [One suite for every client](conformance.md) | A line protocol, faults that begin on events, and wrong clients that the suite must catch |
 | [The Rust client](rust-client.md) | gRPC on its own connections, and a copy that was cheaper than keeping the entries |
+| [The Java client](java-client.md) | One event loop that runs no caller's code, and arrays that are reused so that the collector need not copy them |
+| [A gateway for Kafka's clients](kafka.md) | Retries land once by notes in the deduplication table, with no change to a node |
 | [Leaving a bad node](spare-connection.md) | A spare connection tells a client when to move, after timeouts and hedges both multiplied the load |
 
 | The disk | |
 |---|---|
 | [The disk format](disk-format.md) | One file for each copy, whose frames tell a torn write from damage |
 | [Direct writes](direct-writes.md) | Recycled files and no page cache |
+| [The ring](ring.md) | One recycled file for the fourth copies of all logs, its part in a restore, and why a listener saves its notices |
+| [The highest rate](highest-rate.md) | A busy log stays on the nodes that have its trimmed files, since new blocks are what limits it |
 | [Full disks](full-disks.md) | Appends are refused before writes fail, so reads and tail checks go on |
 
 | Rollback detection | |
@@ -118,6 +160,7 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [Vouching](vouching.md) | Other nodes tell an intact disk from an older copy |
 | [Older parts](older-parts.md) | A part of a data directory put back alone, and a rollback that restarts hide |
 | [A quorum of witnesses](witness-quorum.md) | A replica that restarts as its sequencer dies |
+| [The memo](memo.md) | A process that restarts without a reboot vouches for itself, and three voters stay three |
 | [Mix-ups](mix-ups.md) | Another node's data, and another cluster's backup, are refused |
 
 | The metadata store | |
@@ -193,12 +236,31 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The databases' tests on a simulated clock](simulated-clock.md) | 166 tests take a tenth of the time, and which stay on real nodes |
 | [The benchmark](bench.md) | An open loop that checks every entry in bounded memory |
 
-| Records of runs | |
+## The runs
+
+| Measurements | |
 |---|---|
+| [The figures of 0.3.0](runs/figures-of-0.3.0.md) | Every run behind the manual, beside 0.2.1, Dragonboat and Aeron |
+| [The figures between 0.2.1 and 0.3.0](runs/figures-before-0.3.0.md) | Earlier builds, with the clients, copies, the config database and the Kafka gateway |
 | [The baseline](runs/baseline.md) | The first whole version, and its figures |
 | [An earlier build beside other systems](runs/release.md) | Swaps and failures at peak, beside Dragonboat, Aeron and Kafka |
+| [What the fixes after 0.1.0 cost](runs/cost-of-the-fixes.md) | Waiting for witnesses about doubled an append's latency |
 | [A large log](runs/large-log.md) | 265 GB in 3,700 segments, through the loss of one machine and then of eight, and a scaled repeat that was read back whole |
+| [The run at 2 TB](runs/two-terabytes.md) | Every entry was right through a loss, a retirement and restarts, and two targets of ten were missed |
+| [The large log, for 0.3.0](runs/large-log-0.3.0.md) | Every entry of 200 GB was right, twice, on hosts too busy to judge its latencies |
 | [Separate machines](runs/separate-machines.md) | What changes when links cost something, and power really goes |
+| [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
+| [Sizing](runs/sizing.md) | The measurements behind the sizing guide |
+| [The headline after the losses were ended](runs/headline-after-the-losses.md) | Whether those fixes slowed 60,000 TLS clients |
+| [The rebuilt data path on separate machines](runs/peak-on-separate-machines.md) | 60,000 TLS clients beside twelve writers and a bare relay, and real losses of power |
+| [Where the time goes, on one machine](runs/where-the-time-goes-on-one-machine.md) | The headline's stages, before and after the changes to relaying, pollers and kills |
+| [Where the time goes, on separate machines](runs/where-the-time-goes.md) | 60,000 TLS clients and twelve readers on 22 machines: each stage, each fault, and the limits |
+| [The headline, many logs, copies and clients](runs/quiet-machine.md) | Every run of `eb374785` on a machine that ran nothing else |
+| [What the witnessed rule costs](runs/cost-of-witnessed.md) | Every run of the new default beside 0.2.0, and the figures that 0.2.0 published |
+| [The headline, after the fixes that require proof](runs/headline-with-proofs.md) | 60,000 clients beside 0.2.1, three runs each |
+
+| The promises, checked | |
+|---|---|
 | [The promises, on separate machines](runs/promises-on-separate-machines.md) | An independent record of what clients saw through cuts, swaps and losses of power |
 | [The promises, checked again](runs/promises-again.md) | Every scenario on fresh seeds, and a second harness |
 | [The promises, checked a third time](runs/promises-a-third-time.md) | Every scenario again, what the testers found and did not reach, and who read what |
@@ -206,44 +268,59 @@ The [bugs](#the-bugs) are at the end of this page. Beside those:
 | [The promises, once more](runs/promises-once-more.md) | Every scenario at `27a4895`, and the attacks that followed |
 | [The promises, after the losses were ended](runs/promises-after-the-losses.md) | The scenarios nearest to the changes, at `3c37280e`, and those that were not run |
 | [The promises, for 0.2.0](runs/promises-of-0.2.0.md) | Every scenario, five new ones and 20,000 seeds on the last source, and the four seeds that fail |
+| [The promises, for 0.3.0](runs/promises-of-0.3.0.md) | Every scenario, a second checker and the scripts of 0.2.1's bugs, and the one bound that is missed |
 | [The promises, after the fixes](runs/promises.md) | Every run of the two recorders, what broke, and what nobody checked |
-| [The database's questions, attacked](runs/verdicts-attacked.md) | What clients saw through skips, losses and restores, and a second reading of the changed tests |
 | [Runs of `verify`](runs/verify.md) | What it and independent recorders found after each piece of work |
-| [Visible on all](runs/visible-on-all.md) | Where the time goes at the peak, and why the target is missed |
+| [Why `verify` settled slowly](runs/slow-settling.md) | What it uses, a new member that waited 7 s, and restarts on a starved machine |
+| [The sweep](runs/sweep.md) | 210,000 seeds, `verify` and the planted bugs after the new handover, and what is still open |
+| [The sweep after older disks](runs/sweep-after-older-disks.md) | 20,000 seeds that put a disk back to any moment, and attacks on real processes |
+| [Fresh seeds, for 0.3.0](runs/seeds-of-0.3.0.md) | Which failed, and why |
+
+| Reviews and trials | |
+|---|---|
 | [The deployments](runs/deployments.md) | What happened under systemd, Podman, Compose, a Kubernetes API server and Ceph |
 | [The review](runs/review.md) | Reading what the checks reach least |
 | [Checks that had been relaxed](runs/relaxed-checks.md) | A second reader's verdict on each, and the bounds that were put back |
 | [The suite](runs/suite.md) | Few clusters at once, and what a starved machine exposed |
-| [The sweep](runs/sweep.md) | 210,000 seeds, `verify` and the planted bugs after the new handover, and what is still open |
-| [The sweep after older disks](runs/sweep-after-older-disks.md) | 20,000 seeds that put a disk back to any moment, and attacks on real processes |
+| [First use](runs/first-use.md) | Where a newcomer stumbled, on one machine and on five |
+| [The guide, followed for 0.3.0](runs/guide-0.3.0.md) | Where a newcomer stopped, and what a shorter manual had lost |
+| [What 0.1.0 admitted](runs/admitted.md) | Each limit that its documents listed, and whether it was a bug |
+| [What changed in `110b5a70`](runs/release-110b5a70.md) | That release's changes of behaviour |
+| [The scheduler and the moved tests, checked](runs/test-suite-checked.md) | The checks before and after, planted bugs, and one test that a simulated clock had weakened |
+
+| New features, attacked | |
+|---|---|
+| [The database's questions, attacked](runs/verdicts-attacked.md) | What clients saw through skips, losses and restores, and a second reading of the changed tests |
 | [Losses, archives and forks](runs/losses-and-forks.md) | What an independent attack on accepted losses, archives and `FORKED` broke |
 | [Upgrades, admission, networks and settings](runs/operators-attack.md) | What an independent attack on those broke, and what held |
-| [First use](runs/first-use.md) | Where a newcomer stumbled, on one machine and on five |
-| [What 0.1.0 admitted](runs/admitted.md) | Each limit that its documents listed, and whether it was a bug |
 | [An attack on restores that name their parent](runs/restore-parent-attack.md) | Rehearsals, wrong choices, earlier builds and kills, on real processes |
 | [An attack on the fast commit rule](runs/commit-rule-attack.md) | Older disks on real processes, the models, and fresh seeds |
 | [Faults in the middle of the balancer's moves](runs/moves-and-drains.md) | Kills, wipes, damage and restores on real processes, and what a drain overlooked |
-| [The headline after the losses were ended](runs/headline-after-the-losses.md) | Whether those fixes slowed 60,000 TLS clients |
 | [The pooled data path, attacked](runs/pooled-path-attacked.md) | What a reading and the recorder found in the pollers, buffers, credit and shares, and what was not run |
 | [An attack on limping followers, slower heartbeats and resting logs](runs/degraded-attacked.md) | Whether handovers flap or faults go unnoticed, in the simulator and on real processes |
-| [What changed in `110b5a70`](runs/release-110b5a70.md) | That release's changes of behaviour |
-| [The rebuilt data path on separate machines](runs/peak-on-separate-machines.md) | 60,000 TLS clients beside twelve writers and a bare relay, and real losses of power |
-| [The headline, many logs, copies and clients](runs/quiet-machine.md) | Every run of `eb374785` on a machine that ran nothing else |
 | [A second reading of the last changes before 0.2.0](runs/second-reading.md) | Omitted checkpoints, long drains, busy loops and copies of copies, under faults |
-| [What the witnessed rule costs](runs/cost-of-witnessed.md) | Every run of the new default beside 0.2.0, and the figures that 0.2.0 published |
 | [Switch-overs, and databases in copies and at gaps, attacked](runs/switch-overs-attacked.md) | Promotions under load and faults, replicas that are left behind, and two losses in a row |
 | [Repeated changes, inherited fences and the fast rule, attacked](runs/repeated-changes-attacked.md) | A proxy that repeats every request, logs that are made again, and upgrades with many logs |
 | [Ages, accepted losses and hidden forks, attacked](runs/ages-losses-and-forks-attacked.md) | Wrong clocks through restarts, restores and upgrades, losses under load, and readers after many restores |
 | [The third witness, transfers of etcd's database and five seeds, attacked](runs/third-witness-attacked.md) | Forced choices of witnesses on real processes, what their faults cost, and recorded clients |
-| [The headline, after the fixes that require proof](runs/headline-with-proofs.md) | 60,000 clients beside 0.2.1, three runs each |
 | [Moved disks and restore IDs, attacked](runs/moves-and-restore-ids-attacked.md) | Two sites that start each other's machines, moves in turn, and restores with wrong or missing IDs |
 | [The fixes for Kubernetes, and the testers' own fixes, attacked](runs/pods-and-later-fixes-attacked.md) | Pods that die, retire and return, clients behind balancers, and nodes that move |
-| [The scheduler and the moved tests, checked](runs/test-suite-checked.md) | The checks before and after, planted bugs, and one test that a simulated clock had weakened |
+| [Readers and repair, attacked](runs/readers-attacked.md) | A fork that a striped reader could miss, and two ways to starve repair or readers |
+| [Three nodes, the memo and the witness, attacked](runs/three-nodes-attacked.md) | The table of what serves and what waits, older disks, and two ways in which a witness did not count |
+| [The fourth copy, attacked](runs/fourth-copy.md) | Older disks and rings, lost holders, power cuts and an upgrade, on real processes |
+| [Former disks, the oldest version and TLS sessions, attacked](runs/former-disks-and-sessions-attacked.md) | A new disk that had not joined, a confirmation cut short, and sessions at wrong hosts |
+| [The path of an append, attacked](runs/append-path-attacked.md) | Crowds of writers, a proxy that repeats streams, and a question that a short window fooled |
+| [The roll call and the memo's verdict, attacked](runs/roll-call-and-memo-attacked.md) | Accepted losses across real cuts, and older disks under a memo |
+| [Tags and compression, attacked](runs/tags-and-compression-attacked.md) | No read skipped an entry, but one could crash a node |
+| [The Kafka gateway and the Java client, attacked](runs/kafka-and-java-attacked.md) | An idle consumer that passed a fork, and a connection that held a gigabyte |
+| [The Kafka gateway's IDs, epochs and forgotten producers, attacked](runs/kafka-identity-attacked.md) | An idle librdkafka producer that died, and a mark that was never left |
+| [Relays, the longer patience and contended machines, attacked](runs/relays-and-patience-attacked.md) | Heavy loads on shaped links, power cuts, false steal time, and a slow copy that hiccups excused |
+| [Retirements beside a ring's last copies, attacked](runs/retirements-attacked.md) | A holder that retired too soon, and a slow join that is not explained |
 
 ## The bugs
 
 A review of `66ff66f` listed 97 bugs, and more were found while those were fixed. Each has a page: how it showed, its cause, the fix, its tests and what the fix cost.
-Those that are not fixed are the README's [known issues](../docs/known-issues.md).
+Those that are open or only partly fixed are [the known issues](../docs/known-issues.md).
 
 | What a user saw | Which | State |
 |---|---|---|
@@ -266,7 +343,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [With the tests' `--clock-error`, Raft's leader takes every member for mute, or removes none](bugs/clock-error-misleads-leader.md) | Found by a tester, a wrong status | Fixed |
 | [A disk that the other nodes could refute decides a tail, if every replica answers](bugs/unvouched-disk-decides.md) | LIM3, a loss | Fixed |
 | [Five nodes are shut down in turn, and four of them never start again](bugs/store-shrinks-to-two.md) | LIM5, a hang | Fixed |
-| [On three nodes, one was cut off and another dies, and the two that are left do not serve](bugs/three-nodes-shrink-to-two.md) | LIM5 on three or four nodes, a hang | **Partly fixed** |
+| [On three nodes, one was cut off and another dies, and the two that are left do not serve](bugs/three-nodes-shrink-to-two.md) | LIM5 on three or four nodes, a hang | Fixed |
 | [Nodes take another cluster's etcd for their own metadata store, and delete data on its word](bugs/foreign-store.md) | STOR1, a loss | Fixed |
 | [A late retry with a token landed a second time](bugs/late-retry-lands-twice.md) | LIM4, a wrong answer | Fixed |
 | [A named writer that renewed its epoch repeated a token of its earlier run](bugs/renewed-epoch-replays.md) | Found later, a wrong answer | Fixed |
@@ -419,7 +496,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [Callers that replace their writer at each timeout keep a cluster stalled after the cause is gone](bugs/impatient-writers.md) | CLT12, a hang | Fixed |
 | [A follower that is far behind never catches up while round trips vary](bugs/reader-never-catches-up.md) | CLT4, a broken promise | Fixed |
 | [Many followers that are far behind stall the appends on a full link](bugs/catch-up-starves-appends.md) | Found later, an outage | Fixed |
-| [On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go](bugs/backlog-drains-slowly.md) | Found by a benchmark, a slowdown | **Partly fixed** |
+| [On a nearly saturated machine with many followers, a backlog of appends takes over a minute to go](bugs/backlog-drains-slowly.md) | Found by a benchmark, a slowdown | Fixed |
 | [Followers that are far behind delay the appends on a full link by a third of a second](bugs/catch-up-slows-appends.md) | Found later, a slowdown | Fixed |
 | [An etcd that has reached its quota stays stopped after a trim, or for good](bugs/etcd-quota-alarm.md) | CORE10 and STOR7, a hang | Fixed |
 | [A slow disk under the `etcd` protocol's leader stops its logs for half a minute](bugs/limping-etcd-leader.md) | SUITE1, an outage | Fixed |
@@ -514,6 +591,12 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`metadata backup --store-lost` said that nothing would be lost, though older segments were gone](bugs/store-lost-says-nothing-lost.md) | Found by a tester, a wrong answer | Fixed |
 | [After a restore of three nodes, a segment keeps two copies for ever](bugs/restore-leaves-short-group.md) | Found by a tester, a hang | Fixed |
 | [A new member gives its membership up because another lags](bugs/new-member-meets-laggard.md) | Found by the suite, a delay | Fixed |
+| [A slow disk is cleared because the others are busy](bugs/slow-disk-cleared-by-others.md) | Found by the suite, a delay | Fixed |
+| [A node that is cut off gives up entries that the others have](bugs/loss-through-lone-node.md) | Found by the suite, a loss | Fixed |
+| [`accept-loss` advises giving up what a restarting holder has](bugs/loss-while-holder-restarts.md) | Found by the suite, wrong advice | Fixed |
+| [Entries that only a ring has are given up, and not saved](bugs/ring-forgets-given-up-entries.md) | Found by the suite, a loss | Fixed |
+| [A node retires while its ring has the last copy of entries that a restore keeps](bugs/holder-retires-with-last-copy.md) | Found by the simulator, a loss | Fixed |
+| [A holder retires before it has set aside what was given up](bugs/holder-retires-before-setting-aside.md) | Found by a tester, a loss | Fixed |
 | [A move that was canceled or replaced still landed](bugs/replaced-move-still-lands.md) | Found by a tester, a loss | Fixed |
 | [A rebuild took the copies of an accepted loss, which were then deleted](bugs/rebuild-takes-salvaged-copies.md) | Found by the suite, a loss | Fixed |
 | [An upgrade from 0.1.0 stops half way if a log has an archive policy](bugs/upgrade-stops-at-archive.md) | Found by a tester, a hang | Fixed |
@@ -578,6 +661,9 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [With an own etcd, restored live disks join a rehearsal that has stopped](bugs/live-disks-take-rehearsals-keys.md) | Found in a review, leading to a loss | Fixed |
 | [A restore from all the live disks calls their own backup or archive detached](bugs/own-inputs-called-detached.md) | Found by the simulator and in a review, an outage | Fixed |
 | [With two machines of three missing, a restore's question about its backup comes and goes](bugs/restore-question-flickers.md) | Found by the simulator, an outage | **Open** |
+| [A restore undoes an accepted loss before a missing segment](bugs/rebuild-undoes-entryless-cut.md) | Found by the simulator, an outage and a wrong answer | Fixed |
+| [A missing segment that is found undoes the accepted loss before it](bugs/found-segment-undoes-cut.md) | Found in a review, a wrong answer | **Open** |
+| [With a memo, one older disk beside a reboot waits for an operator](bugs/memo-takes-older-for-damaged.md) | Found by the simulator, an outage | **Open** |
 | [In three simulated runs, a node with an older disk is taken at its word](bugs/older-disk-passes-unnoticed.md) | Found by the simulator, a mistake in its auditor | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
 | [A log waits for `node vouch` though a majority is up on intact disks](bugs/restart-beside-dead-node.md) | Found by a model testing the core, an outage | **Partly fixed** |
@@ -619,7 +705,7 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [A connection that is evicted on its way to a poller stays open](bugs/eviction-before-adoption.md) | Found by a tester, a leak | Fixed |
 | [On starved machines, a follower that is behind gets less than the log's rate](bugs/claims-starve-on-busy-machines.md) | Found by the recorder, a broken promise | Fixed |
 | [Replicas witness each other, so a commit may rest on three nodes](bugs/replicas-witness-each-other.md) | Found by a model reviewing the commit rules, a loss | Fixed |
-| [A disk that had been replaced is put back, and a restore takes it for intact](bugs/former-disk-passes-for-intact.md) | Found by a model tracing a seed, a loss | **Partly fixed** |
+| [A disk that had been replaced is put back, and a restore takes it for intact](bugs/former-disk-passes-for-intact.md) | Found by a model tracing a seed, a loss | Fixed |
 | [By default, two disks that lose their last write drop an acknowledged entry](bugs/fast-rule-by-default.md) | Found by a model testing the log, a loss | Fixed |
 | [A client whose attempt at a spare fails stays at a frozen node](bugs/failed-turn-strands-call.md) | Found by a test that failed now and then, a stall | Fixed |
 | [A test of resumed reads races on its own flag](bugs/test-races-on-its-flag.md) | Found by the race detector, a mistake in a test | Fixed |
@@ -749,3 +835,5 @@ Those that are not fixed are the README's [known issues](../docs/known-issues.md
 | [`take-archives` takes a mirror that nobody has claimed for a second cluster's](bugs/unclaimed-mirror-is-second-owner.md) | A model testing the operator's tools, a refusal | Fixed |
 | [`status` gives no warning before `--metadata-certs` expire](bugs/etcd-certificate-unwatched.md) | A model testing the operator's tools, a missing warning | Fixed |
 | [The runbook's rescue backup fails on a cluster with TLS](bugs/rescue-needs-as-node.md) | A model testing the operator's tools, a wrong document | Fixed |
+| [A Kafka consumer with a bare offset goes on in another history, or in a later log of the name](bugs/kafka-bare-offset.md) | Found by reading, a wrong answer | **Partly fixed** |
+| [A Kafka producer that the log has forgotten repeats what it had in flight](bugs/kafka-first-batch-repeats.md) | Found by reading, a wrong answer | **Partly fixed** |

@@ -2,7 +2,7 @@
 
 - **Question.** In [the headline](headline-bottleneck.md) the sequencer's loop is over 90% busy, and [most of the latency is there](cold-connections.md#the-sequencers-loop). What should come off it?
 - **Answer.** Its reactions to its own lateness: calls for witnesses, and relaying. Small batches and system calls come next. The encoding is not worth moving.
-- **Status.** It stands. On quiet hosts the calm p99 is 23 to 37 ms, against a target of 25. A kill still misses 150, and so does [a freeze that follows one](early-spares.md).
+- **Status.** It stands, but for the mesh, which [now writes after the loop has been let go](sequencer-loop.md) whether or not that is busy. On quiet hosts the calm p99 is 23 to 37 ms, against a target of 25. A kill still misses 150, and so does [a freeze that follows one](early-spares.md).
 - **Commits.** The busy loop is `ae313411`, with a longer patience that `1cac628c` removed and `dcb31945` replaced. The variants that lost are `349c69c8`, which `bcf95dd1` removed.
 
 ## The problem

@@ -39,4 +39,4 @@ The check can fail: with `--log-timeout 1h` a cut cost 3,691 to 4,346 requests, 
 
 They take quorums away by stopping members, which would mean nothing to replicas. So in their harness a member reaches the log only while it reaches a majority of the members. They found that the quota ignored the size of
 the request, that every replica called itself the leader, and that a watch got only a megabyte to a response. `Defragment`, a setting for the largest request, and three metrics were missing.
-None found a wrong answer. 263 pass, and [the documents list the rest](../docs/configdb.md#etcds-own-tests).
+None found a wrong answer. 263 pass, and [the documents list the rest](../tools/etcd/clienttests/README.md#etcds-own-tests).

@@ -43,7 +43,7 @@ attempt goes unanswered, so does its question, and the client cannot tell whethe
 | A loss is accepted only after a much longer outage | It slows the operator, and a writer that was idle for longer would still ask |
 | The spare's watch carries a mark that changes with each accepted loss | 0.2.0 does this. It was removed, [since a spare may be silently dead](bugs/silent-spare-hides-loss.md) |
 
-So a writer asks whenever it has had no answer for 2 s.
+So a writer asks whenever it has had no answer for 2 s, and [a busy gateway answers](idle-question.md).
 An answer to a batch that was sent again also counts as the log's word, which saves every writer a round trip after an outage, with older nodes too.
 
 ## After a restart of all nodes
@@ -98,7 +98,6 @@ If its node freezes in that time, it leaves only once it has a new spare or afte
 
 ## Not built
 
-- **One poller for all of a process's clients.** It would save a goroutine, a wake and a read for each, but a service with one client would pay a hand-off for it.
-  The profile above puts its gain at about 8 µs, and half of that if the socket stays in Go's poller too, as one from a caller's dialer must. One writer's slow callback would also hold up all the others.
+- **One poller for all of a process's clients** was [built later](slim-writer.md).
 - **Leaving out the read that finds nothing**, before a goroutine parks. Go clears a socket's readiness as a read begins, so an answer that had just come would be missed.
 - **Opening the append stream on the spare beforehand.** The node would hold twice the streams, to save no round trip.

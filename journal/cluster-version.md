@@ -35,6 +35,21 @@ A released build cannot be taught a new check, so each refusal uses one that it 
 
 A new cluster and a restored one start at the newest version. The config database's replicas are clients of the cluster, and have [a gate of their own](../docs/replica.md#upgrades).
 
+## Upgrading only from the previous release
+
+A review of the design by a model counted 45 checks of the version in 48 files, and 16 bugs in code that ran only beside older builds. So a node now serves only from cluster version 3, `version.Oldest`, and an older cluster goes by way of 0.2.1. Every reader of stored data stays.
+
+| What is too old | How it is refused |
+|---|---|
+| A data directory | `node.json` is read before anything is opened, so nothing in the directory changes |
+| The nodes that a new one would join | They name no supported version, so it does not take their cluster's identity |
+| The metadata store, as when 0.2.1 runs unconfirmed | The mirror refuses its first contents, and the node ends |
+
+- **Rejected: trusting the version that a directory remembers.** A restored directory keeps its old number until it has joined, so a crash just then would have left it open to no build. The format, which rises first, decides.
+- **Rejected: marking a new directory as being at version 3.** If it were refused and then given to 0.2.1, that release would write the newer formats too early.
+- **Kept.** `metadata restore` still takes older directories and backups directly, since it begins a new cluster. The clients and the copier still refuse the few calls that an older node would get silently wrong, and package `replica` still restrains older replicas, which no node can refuse.
+- **The cost.** A disk that goes back to before 0.2.1 after `upgrade confirm` can no longer rejoin with its copies, and must be emptied. The checked-in directories of each older release are there twice, before and after 0.2.1, so that the tests need no old binary.
+
 ## Tests
 
 `make upgrade-check` runs real earlier builds. In its first run the nodes went to the new build, back and forth again, under 134,000 appends from clients of `110b5a70` and 793 compare-and-swaps, and lost none.

@@ -2,7 +2,7 @@
 
 - **Question.** [The headline](headline-bottleneck.md) fills the machine, and the nodes' user space costs three times the bare program's. What can be taken off?
 - **Answer.** Waits for memory, and wake-ups. Prefetching, huge pages and one round for reading and answering each save 3 to 4 µs of an append.
-- **Status.** Those stand. The targets of 70 µs and a p99 of 25 ms are still missed, and the next limit is the sequencer's loop.
+- **Status.** Those stand, but [a poller no longer rests between its rounds](no-rests.md). The targets of 70 µs and a p99 of 25 ms are still missed, and the next limit is the sequencer's loop.
 - **Commits.** `a182c2ba`, `5f97baba`, `36125765` and `4d27b415`.
 
 ## The problem

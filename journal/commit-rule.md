@@ -2,7 +2,7 @@
 
 - **Question.** On five nodes an append waited for three fsyncs in series, so that no older disk could hide it. Can it wait for one, with the same promise?
 - **Answer.** Yes. A batch that one more than a majority has synced needs no witness. Witnesses are asked only when that last replica is late.
-- **Status.** It stands, as the rule `fast`, but only on request and only once all replicas have synced. As the default it [lost entries](bugs/fast-rule-by-default.md) that the earlier rule, `witnessed`, keeps.
+- **Status.** [The fourth copy](fourth-copy.md) has replaced it, and has taken its name, `fast`. As the default it [lost entries](bugs/fast-rule-by-default.md) that the earlier rule, `witnessed`, keeps.
 - **Commits.** `8f0382bd`.
 
 ## The problem
@@ -66,7 +66,7 @@ A failed trial has a cost. These are the worst commits on a simulated link, with
 | A moving mean above 2 ms | 9.0 ms | 3.3 | 12.8 |
 | **Three batches that each queue longer, the last above 2 ms** | 5.7 | 2.6 | 7.8 |
 
-This form has not been timed on real machines.
+This form took waits for a processor for a queue, and [has been replaced](cut-to-commit.md#relaying-for-a-link-that-had-room).
 
 ## What else the rule showed
 

@@ -134,3 +134,12 @@ One run of `kestrel capacity` on the same kind of machine: 15,748,000 keys, 16.0
 
 That the p99 is lower during the snapshot means only that the two short calm stretches each met a stall, which was not traced. Against the calmest figures of the small runs, 6.0 to 6.9 ms, it is 1.6 to 1.9 times.
 The run was stopped before its last step, so a restart from the snapshot has been checked only up to 1.3 GB.
+
+## Details that the manual leaves out
+
+- A past version takes about 130 bytes beyond its key and value, a watch 512 bytes and its keys, a stream 16 KiB, and an open call or idle connection 32 KiB.
+- Go's collector takes as much again as the heap under 2 GiB, and a quarter from 3 GiB on, unless `GOGC` is set. The 16 GB above needed `--quota 24GiB`.
+- An unread answer counts from 16 KiB. Beyond the limit on those, a stream fails after ten seconds. Reads of over 512 keys take turns.
+- After an outage of the log a lease's holder gets two seconds to renew, or 13 if the replicas had counted as cut off. A write that was under way at a cut times out after 7 s.
+- `db rejudge` lists transactions that compare or read a past revision, puts that need a lease or an existing key, the commands on leases, imports, and writes of about 1 MiB or more.
+- Until `db upgrade`, a transaction that takes a lock is refused if it also names a revision, which none of etcd's recipes does.

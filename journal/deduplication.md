@@ -70,3 +70,11 @@ A node that has not yet heard of a deletion cannot say that a batch did not reac
 
 The simulator runs code that waits only through the loop, on one thread and a virtual clock. The client is goroutines, mutexes, timers and gRPC by design, since it lives in other people's programs, and `testing/synctest` gives a virtual clock but
 no seeded order of goroutines, so a seed would not replay. The simulator therefore has a small writer of its own, which exercises the table's rules. The shipped client's writer runs under faults in `verify`, which checks its pipelines by the same checker.
+
+## Who stays beyond the window, and who may grow
+
+- Nobody outstays the window in a table of only 64 KiB.
+- Named writers and keys stay while together they take under an eighth of the table, and the node has the memory.
+- Other writers, whose names begin with `random/` and who always have an epoch, stay until the table is half full. That is about 190,000 of them by default. They also go once they take a quarter of the log's share of the node's memory for tables.
+- A principal may grow while it holds less than three times what is free. Its named writers and keys are counted apart from its other writers. The reserved eighth is for principals that hold under 16 KiB.
+- It takes three principals to fill a log's 52 MiB of fingerprints. All logs of the cluster get a quarter of a node's `--memory` for them, and each log at least an equal share.

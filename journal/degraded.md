@@ -26,6 +26,7 @@ It is replaced only by a node with no penalty, and never against a pin or the zo
   Now only a member's own time over a batch counts while it says that its links are busy.
 - **A wrong measure.** Counting the requests for witnesses showed the slow follower as cured before any change. Latency is the measure now.
 - **Found later.** [An attack](runs/degraded-attacked.md) with a light load found a crash, and a verdict that never lapsed. Both are fixed.
+- **Changed later.** A copy whose node has heavy traffic must lag for [three seconds](busy-copies.md).
 - **Not handled.** A slow link under more than 5 MiB/s, a link that was slow before the segment began, and a sequencer whose own disk limps. The earlier rules for dropouts and for slow disks still apply to those.
 
 ## Heartbeats

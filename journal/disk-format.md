@@ -62,9 +62,9 @@ The price is 0.8% of the space, a pass over the bytes each way, and a directory 
 change applied. In 2933039121 the course is the same up to the seal, which now says `n1 has lost data`, and waits.
 Four tests had used a flipped bit to stand for a tear; they now put a sector back to zeros.
 
-Three runs of each format, by turns, in two benchmark sessions. The medians at 150,000/s showed no difference that both benchmark sessions agreed on: 2.5-2.7 ms before and 2.7-3.3 after, and then 2.7-3.0 and 2.5-3.4.
+Three runs of each format, by turns, in two series. The medians at 150,000/s showed no difference that both series agreed on: 2.5-2.7 ms before and 2.7-3.3 after, and then 2.7-3.0 and 2.5-3.4.
 
-| Maximum throughput, thousands a second | First session | Second |
+| Maximum throughput, thousands a second | First series | Second |
 |---|---|---|
 | Before | 525, 803, 777 | 325, 759, 694 |
 | **With checksums** | 638, 734, 708 | 766, 728, 638 |

@@ -24,7 +24,7 @@ The state that every node keeps of every log is the next limit, and this design 
 Going dormant writes nothing to the log, the chain or a replica, and it changes nobody's right to append. So a restore, a repair and an older release see an open segment
 whose writers are quiet, and the proofs of [the handover](../docs/handover.md) stand. Every new message is only a hint about when to ask.
 
-[The architecture](../docs/architecture.md#dormant-logs) says what was built. The list of awake logs, by which logs used only to rest from the controller's reviews, is the one trigger for all of it.
+[The architecture](../docs/architecture.md#idle-logs) says what was built. The list of awake logs, by which logs used only to rest from the controller's reviews, is the one trigger for all of it.
 A dormant table still counts towards the node's bound on tables. Otherwise the tables could grow past the node's memory while they take turns, and then all wake at once.
 
 ### Where the code left the design

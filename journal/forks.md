@@ -36,3 +36,5 @@ A bare position has no protection, and a stored cursor is one. A reader whose po
 If the log has never heard of the reader's segment, the node cannot say where the two parted.
 
 The tests are the files named `fork_test.go` in `test/e2e` and `client`, and `test_fork.py`.
+
+The log cannot tell whether a position has been given out again after a restore or promotion before 0.2.1, or after a restore that found no record of an earlier one. It then says `FORKED` in place of `TRIMMED` or `LOST`.

@@ -73,3 +73,11 @@ A member reads its partners from the disk that is in question. Shrinking makes t
 `status` collects problems, so a member that had not yet started looked like one with none. The waits now ask each voter for a linearizable read through its own member.
 They fail at once only for what cannot pass by itself: too few nodes, or a log with fewer than three copies. For `status --wait` a node that is down may return, as in a
 slow reboot. `retire --wait` does not count on one that has been away for `--repair-after`.
+
+## The rules that keep a majority possible
+
+- With five nodes, the metadata store and the `etcd` protocol have five voters each. No two are a majority, so a restarted member needs no confirmation from a dead one. A witness node makes four voters of three.
+- With five nodes or more, all but one of a replica's witnesses can rule out a rollback. Without witnesses, an open segment is replaced as soon as one of its replicas has restarted, while the others can still say what it held.
+- A voter is removed after `--repair-after`, and rejoins when it returns. It must catch up first, which takes longer while a log on `etcd` is busy. But one of three, or of the last four of five, stays a voter while it is down, until a spare replaces it or it is retired.
+- A voter whose own ports are unreachable, on a node that answers, is replaced only if there is a spare.
+- Of five voters, one that is told to stop while two are dead first has one of those removed, since its reboot would need their word. It waits up to 20 s for that, and then warns. Stopping five nodes in turn removes none.

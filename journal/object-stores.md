@@ -27,3 +27,5 @@ The SDK's uploader has parts of one size. At 8 MiB its 10,000 parts capped a sna
 So the parts are now sent by our own loop, and double in size after every thousand.
 
 An upload that is cancelled [is aborted](bugs/interrupted-upload-stays.md). After a crash the next snapshot's writer sweeps it, and touches only uploads under the snapshots' own names, since the bucket may be shared. The archive sends each object in one request, which leaves nothing behind.
+
+An upload holds about six parts in memory. A transfer is tried again once no byte has moved for 30 s, or 5 s in a read of an archive, and a slow store is never called damaged.

@@ -1,7 +1,7 @@
 # Streams that wait their turn
 
 - **Question.** What should a node do when its thousands of writers offer twice what the log can take, or all come back with a backlog?
-- **Answer.** Admit about what is answered in 200 ms, and leave the rest in the sockets. A small lone request overtakes the queue, and a stream's turn is good for 64 KiB. A stream is refused when its log is stuck, and now also [after 6 s](bugs/request-waits-unread.md).
+- **Answer.** Admit about what is answered in 200 ms, and leave the rest in the sockets. A small lone request overtakes the queue, and a stream's turn is good for 64 KiB. A stream is refused when its log is stuck, and one without tokens also [after 6 s](bugs/request-waits-unread.md).
 - **Status.** Its rules stand, but [one scheme of credit](credit.md) has replaced its code. With this code, on one machine [a blackout's backlog still stayed in one run of three](many-connections.md#the-headline-benchmark).
 - **Commits.** Waiting unread is `4a062cc`. The pace and the turn are `c300071` and `c26daf9`, and the gateway's window `a67d4ac`. Refusing after a second is `751d4d4`, which `56c5fcd` removed.
 

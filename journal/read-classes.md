@@ -150,7 +150,7 @@ at each segment, and so could take its own queue for distance. Now it forgets on
 | | 1,469 | 827 | 3.6 | 5.9 | **69** | 47 |
 
 Both speeds are met in every run. **The p99 is not reliably within double.** Catch-up was just over in one run, and repair far over in another.
-Two earlier benchmark sessions had the same: a p99 in repair of 83, 287 and 336 ms, in three runs of twelve, on old and new builds alike.
+Two earlier series of runs had the same: a p99 in repair of 83, 287 and 336 ms, in three runs of twelve, on old and new builds alike.
 
 We suspected the loss of a follower that also led the metadata store, but twenty such losses had a worst latency of 19 ms (`leading-follower-killed` and `-frozen`, at 50,000/s, data in memory).
 In the one slow run that had it, a small synced write by another program stalled at about the same moment. So the likely cause is these disks, which are at times much slower

@@ -1,6 +1,6 @@
 # Readers fall behind, or wait, on busy machines
 
-This is open, and has no test: it shows only under loads that are too large for CI, or on starved cores. Benchmarks, the recorder and a test found it.
+This is partly fixed, and what is left has no test: it shows only under loads that are too large for CI, or on starved cores. Benchmarks, the recorder and a test found it.
 
 | What was seen | The command |
 |---|---|
@@ -11,4 +11,6 @@ This is open, and has no test: it shows only under loads that are too large for 
 
 - **Cause.** In the first, [that reader was held at the least share](bugs/polling-reader-starves.md), which is fixed. But a follower got under half of the log's rate there too, perhaps since the recorder shares those cores. The others were not traced, and may differ.
   The simulator shows [followers falling behind on nearly full links](bugs/backlog-drains-slowly.md), which has a marked test, but it has no processors.
-- **Not tried.** First find where a late reader's batches wait. Then try slowing the appends while a follower that holds trims is losing ground.
+- **Fixed since.** [Readers now keep their servers](pressure.md), and followers at the tail are not held back for a busy processor. The first command then held every promise, in one run on four cores.
+  The second was reproduced on shaped links, where it is gone. On [separate machines](runs/where-the-time-goes.md) readers still fall behind at 75,000 a second, and that page has the causes. The last two are as they were.
+- **Not tried.** If it comes back, try slowing the appends while a follower that holds trims is losing ground.

@@ -2,7 +2,7 @@
 
 - **Question.** On separate machines every byte crossed the sequencer's link three times. How can it be two, without a slower failure or a weaker seal?
 - **Answer.** Above 16 MiB/s the sequencer sends each batch down a chain of replicas, over four connections. Each replica answers directly, and a silent relay is bypassed after a commit's usual latency and 2 ms.
-- **Status.** It stands, but only [while the link needs it](commit-rule.md#relaying-only-when-the-link-needs-it).
+- **Status.** It stands, but only [while the link needs it](cut-to-commit.md#relaying-for-a-link-that-had-room).
 - **Commits.** `07eadde` has every variant, and `1314f96` keeps the chain that takes turns. The star is in `7b2e298`.
 
 ## The problem

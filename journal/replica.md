@@ -21,3 +21,15 @@ Nothing here was settled by measurement. These are the choices, and what each ru
   answered, and would have to keep every result until then.
 
 To see that the fault test can fail, linearizable reads were made to skip their tail check. Porcupine rejected the history on the first run.
+
+## Details that the manual leaves out
+
+- A replica that is slow to fetch a snapshot has the others put theirs off, until a minute after it dies or until four times the usual commands have come.
+- A snapshot that is used in place of a damaged one stays, with its log, until two newer ones are intact. A store with another log's snapshot is left alone, and nothing is trimmed.
+- A snapshot's files are stored under `pieces/`, and the two snapshots that are kept share none.
+- The answer about an unknown cluster's snapshots is kept under `origins/`. The question is not asked if the restore had `--ignore` for that cluster, or once the restored one has a snapshot of its own. A replica that has served that cluster itself goes on.
+- The cursor that records a fork holds no trim back.
+- A right replica may be in a tie for a moment, so `Propose` and `Read` wait two seconds before they fail.
+- If two replicas share a name, a vouch chooses the further. A replica with no store cannot be chosen while the log has a `snapshots` cursor.
+- If the log loses a correction while the replicas wait for consent, a skip is not made, and a loss gets a new correction. After a skip is taken back, the replicas may ask once more, about commands that landed behind it.
+- Entries of kinds `02` to `08` are messages between replicas, in JSON. A correction's `Dated` has the replicas pass its time to the machine.

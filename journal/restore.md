@@ -34,3 +34,17 @@ by itself, which would explain it.
 
 A restore gives the cluster a new identity, and is run on each stopped node. Nodes that missed it, and the old store if it
 returns, cannot speak to the new cluster. It reuses the first start, and no running mirror ever has to go backwards.
+
+## Rare cases
+
+[The manual](../docs/restore.md) leaves these out, since only the data of older releases meets them, or nobody need act on them.
+
+- A log that 0.1.0 restored with two competing handovers, and that has not resumed since, does not resume by itself even if every node answers.
+- A restore drops the part of a trim that a cursor still holds back, if that trim is from before cluster version 3.
+- A backup by 0.2.0 does not say how late it is, and nor does one made with `--store-lost`. So the disks' cursors and policies count, even if the disks are older.
+- With one machine absent, a log resumes five seconds after all the others have listed their copies. A log that has resumed is not rebuilt again, so the copies on a machine that comes later are made again.
+- A missing copy counts as damage to its machine, even if the machine deleted it and could not record that.
+- Without `--id`, the initial members join only the cluster that they found together. With an operator's own etcd, once one node has joined the others wait until a node with its old disk answers them.
+- `take-archives` shows an owner as `unknown` if the archive lacks that record. It also takes an archive that a log no longer uses, if that answers and the restore knows of it.
+- Once the upgrade is confirmed, `accept-loss` is refused if a missing machine answers through the metadata store within three seconds.
+- A node keeps a copy that repair replaced while it was away, and cannot retire, until that segment can be read elsewhere. Repair uses such a copy if it must, and an accepted loss sets it aside too.

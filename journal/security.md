@@ -66,3 +66,12 @@ At peak, on an otherwise idle machine (`7470e1a`, one run each):
 | `-secure` | 3.42 | 3.6 ms | 6.0 ms | 678,000/s on 8.4 cores |
 
 So TLS costs about half as much CPU again, and 0.7 ms. Earlier builds in the clear reached 581,000 to 772,000/s on 4 to 6 cores.
+
+## Details that the manual leaves out
+
+- A node that has not heard of a new token yet asks the caller to try again. One that cannot reach the store sends database replicas to another node.
+- A node that has started without the store counts towards the half that keeps tokens valid only once its disk is vouched for. An operator's own etcd counts as reached only if most nodes confirm that it has lost no write.
+- A token is deleted a minute after it ends, or up to a day later if no running node saw it expire. Expiry goes by the last time that most nodes agreed on.
+- A new connection uses the certificate files as they were at most a second ago. A node checks its own certificate as it starts, and takes its name from that if it has no `--name`. A failed handshake is logged at both ends.
+- A restore keeps what any initial member's disk knew of retirements.
+- The ports between nodes keep at most 256 unfinished handshakes between them, and a database replica 1,024 connections without a credential.

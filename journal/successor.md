@@ -136,3 +136,22 @@ A figure is the median/worst, over a run's events, of the worst latency that a c
 
 On `d3e064d`, 60,000 writers with no event had a p50 and p99 of 6.4 and 104, **1,521 and 6,316**, and 7.2 and 32, against a target of 15 for the p99. Each run measured 9 s after a warm-up of 8, on a quiet host.
 The second carried 158,000 appends a second, so it was working off a backlog from its start.
+
+## Around the boundary
+
+**Draining.** The batches in flight get 100 ms to commit, and are then sent again. A sequencer that hands over to its own node, as for a full segment, waits up to a second if its commits have been slow.
+So an overloaded log does not send a window twice at each roll. The metric of the pause includes that wait, though appends are answered throughout.
+
+**Invitations.** Gateways send appends to a successor before the open segment has ended, so that those share the begin's fsync. The takeover may still be
+abandoned. So a successor that goes back to Prepared drops its queue, and a gateway that goes back to the open segment reports that one's refusal
+as `UNKNOWN`. [A model](../spec/invitation.pml) shows that an append lands twice, or after its refusal, without these two rules.
+
+**Standing in.** A successor whose begin fails, as on full disks, stands in if the old sequencer had published its boundary: it is Failed, and answers tail checks with that boundary.
+No later segment can acknowledge anything until it has been ended, which a tail check rules out. With any other boundary it is Closed, since the next successor might find a lower one.
+
+**The table.** A node that may take over follows the sequencer's deduplication table by the records' heads, without their entries, and after a seal it gets
+the last few heads from the replicas. A large checkpoint is encoded on another thread, and written in parts between the appends.
+
+**Clients.** A heavy writer keeps its spare connection at the standby, and the handover never waits for a client. Once a swap to another node is requested, a heavy writer's next answer names that node, and the writer connects there. Until it has moved, its appends go through the old node, with one more hop.
+To move, it stops sending until those are answered, so that it sends nothing twice. Heavy readers' shares end with the old segment, and the next use the same connections.
+Only one thing comes after the boundary: a node with readers asks the new sequencer for the commit point once it hears that the begin has committed.

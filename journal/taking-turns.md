@@ -2,7 +2,7 @@
 
 - **Question.** When thousands of writers offer more than a log can take, how does each get an answer within seconds?
 - **Answer.** The node tells its writers that it is crowded. Each then sends 8 KiB in its turn, and a writer that is refused keeps its place.
-- **Status.** It stands, but [the recorder's `overload` still breaks G20](bugs/request-waits-unread.md). All figures are single runs, on six cores of a machine whose load average was 17 to 115.
+- **Status.** Turns stand, and a writer with tokens is [no longer refused](waiting.md) for waiting. But [the recorder's `overload` still breaks G20](bugs/request-waits-unread.md). All figures are single runs, on six cores of a machine whose load average was 17 to 115.
 
 ## The problem
 

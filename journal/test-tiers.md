@@ -3,7 +3,7 @@
 **The problem.** `.ci/run` took 2,005 s on 32 cores, and `make test` had never finished on four. The Makefile ran stages in turn, and gave each test that starts a cluster three or four cores.
 A review by a model measured 15 such tests at 0.3 cores each, or 0.6 with the race detector.
 
-**The choice.** [One program](../test/suite) compiles everything once, and runs each test in its own process, longest first, within a budget of cores, memory and disk. [The manual](../docs/testing.md#running-the-tests) describes it.
+**The choice.** [One program](../test/suite) compiles everything once, and runs each test in its own process, longest first, within a budget of cores, memory and disk. [The manual](../test/README.md#running-the-tests) describes it.
 `go test -p`, `gotestsum` and GNU parallel count slots, and know neither what a test takes nor how to end all its processes, so none of them was tried.
 
 One thing is lost. Two top-level tests no longer share a process, so the race detector cannot see them race on a package's variable. Parallel subtests still do.
@@ -45,6 +45,29 @@ As root, each test gets a network namespace. The ports have room for only 113 cl
 | `TestTheCommandsThroughALogsLife` | The trim that it waited for overtook one of its reads, which is then rightly refused |
 | `TestAReaderThatVanishesIsGivenUp` | It failed for every user but root, on a kernel that lets no other filter a TCP socket. It now skips there |
 | `TestEntriesThatReturnAfterAnAcceptedLossCanBeSavedUntilTheyArePurged` | **Not settled.** On `etcd`, `accept-loss` was refused for a minute, once. The protocol's members had just changed. The test now prints the refusal |
+
+## Room for bursts
+
+Tags, compression, Java and Kafka took the run from 13 minutes to 23, and `TestEveryKindOfFaultHasATurn` then failed a run of CI, whose last message is lost.
+[It fails on six cores and passes on nine](runs/slow-settling.md), and one of its three clusters takes nearly seven if it can. The table had 7.8 for all three, since that is what they had got.
+
+| Step | What happened |
+|---|---|
+| That test and `verify`'s own run only beside simulations, and no cluster starts during a build | It passed in 140 s, where it had taken about 250. In a model of the schedule this costs six minutes |
+| Nothing else | **Two other tests failed.** The simulations used to hold half of the budget at the lowest priority, which had been everyone's spare room. Now they had ended, the longest tests under the race detector began together, and other work took nine cores. A read of one key took two seconds. `TestLinearizableThroughFaults` made too little progress, and in `trim/repeated` a client probably sent a request twice where the test expects one |
+| A cluster gets twice its cores, and not a quarter more. The table counts nodes that a shell leaves in the background | The manual's runbooks had a row of 0.1 cores, and use 1.8. Four other long tests, measured beside only each other, took 2.2 to 4.7 times the cores of their rows. The rest of the table is from a crowded run, so an old row was replaced only if its cores rose |
+
+No test's limits, faults or load changed. **The aim of 15 minutes is given up for a run that does not fail by chance.** What would win it back is cheaper nodes under the race detector, which take most of the time.
+
+Running the newest tests again and again on three busy cores found three failures by chance within an hour.
+
+| Test | Cause |
+|---|---|
+| `TestBesideADeadDiskARestartServesAndARebootNeedsOneCommand` | The node on the dead disk gave up its vote first, so nobody had to wait. The disk now dies while that is impossible |
+| `TestASlowAppendIsLoggedWithTheTimeOfEachStage` | A gateway did not log an append that it gave up. It now does |
+| `TestAProducerFromBeforeAnAcceptedLossIsNotToldToNumberAnew` | Its swap passed over the slow node that it then killed |
+
+A false failover in the tutorial's first second once changed the chain that it prints, while six clusters started at once. Two more tests failed once each on busy cores, and were not traced: `TestAnOlderDiskUnderAMemoDecidesNothingHoweverOftenItStarts` never saw its new cluster healthy, and the manual's restore [waited over 30 s for a retirement](runs/retirements-attacked.md).
 
 ## Before the scheduler: shorter stages
 

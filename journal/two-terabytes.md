@@ -30,7 +30,7 @@ Nodes that disagree about who is picked could each leave a segment to the other.
 
 ## The pace
 
-A copy used to rest four times as long as each chunk took, down to half the rate. A chunk of 3 ms reached that floor, whether or not anything was being appended. Now four segments are copied at once with no rest,
+[Measured waits](pressure.md#repair) have since replaced this rule. A copy used to rest four times as long as each chunk took, down to half the rate. A chunk of 3 ms reached that floor, whether or not anything was being appended. Now four segments are copied at once with no rest,
 and the rate falls only while some node's p99 is twice the calm one. With other tests on the same cores a retirement fell to 53 to 59% of the rate, as it should. The floor is still half, since [a lower one starved repair](repair.md#what-the-tests-found).
 The gain of four at once has not been measured by itself: at the 24 MiB/s of the run before, the old code reached 97% too.
 

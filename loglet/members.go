@@ -28,6 +28,38 @@ func (p Placement) AllMembers() []Member {
 	return members
 }
 
+// CommitsFast reports whether p may commit a batch without witnesses, which takes four copies or more.
+// It says nothing of p's children.
+func (p Placement) CommitsFast() bool { return p.FastCommit && (p.Holder != nil || len(p.Members) > 3) }
+
+// AllHolders lists the [Placement.Holder] of p and those of its children.
+func (p Placement) AllHolders() (holders []Member) {
+	if p.Holder != nil {
+		holders = append(holders, *p.Holder)
+	}
+	for _, child := range p.Children {
+		holders = append(holders, child.AllHolders()...)
+	}
+	return holders
+}
+
+// HolderNodes names the nodes of [Placement.AllHolders], each once.
+func (p Placement) HolderNodes() []string { return Placement{Members: p.AllHolders()}.Nodes() }
+
+// HeldBy reports whether a node is one of [Placement.AllHolders].
+func (p Placement) HeldBy(node string) bool {
+	return p.Holder != nil && p.Holder.Node == node || slices.ContainsFunc(p.Children, func(child Placement) bool { return child.HeldBy(node) })
+}
+
+// WithoutHolders returns p with no [Placement.Holder], and none in its children.
+func (p Placement) WithoutHolders() Placement {
+	p.Holder, p.Children = nil, slices.Clone(p.Children)
+	for i, child := range p.Children {
+		p.Children[i] = child.WithoutHolders()
+	}
+	return p
+}
+
 // Nodes names the nodes of [Placement.AllMembers], each once.
 func (p Placement) Nodes() []string {
 	return slices.Clip(p.appendNodes(slices.Grow([]string(nil), len(p.Members))))

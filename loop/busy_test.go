@@ -17,6 +17,7 @@ func TestALoopIsBusyFromWhenItHasLittleRestUntilASecondLater(t *testing.T) {
 	}
 	run(time.Second, 60)
 	require.False(t, d.busy())
+	require.Equal(t, 600*time.Millisecond, d.total)
 	run(2*busyPeriod, 90)
 	require.True(t, d.busy())
 	run(busyLasts/2, 10)
@@ -26,4 +27,15 @@ func TestALoopIsBusyFromWhenItHasLittleRestUntilASecondLater(t *testing.T) {
 	run(busyPeriod/2, 100)
 	run(busyPeriod, 0)
 	require.False(t, d.busy(), "one long turn is not enough")
+}
+
+func TestALoopsDutyFollowsItsLastSecondOrSo(t *testing.T) {
+	var d duty
+	for range 4000 {
+		d.note(d.seen+600*time.Microsecond, true)
+		d.note(d.seen+400*time.Microsecond, false)
+	}
+	require.InDelta(t, 0.6, d.average, 0.02)
+	d.note(d.seen+2*time.Second, false)
+	require.InDelta(t, 0, d.average, 0.02)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,7 @@ type Live struct {
 	mu      sync.Mutex
 	queue   []func()
 	running bool // someone is draining the queue
+	aside   sequel
 
 	// Owned by whoever drains.
 	spare  []func()
@@ -77,22 +79,32 @@ func (l *Live) Post(f func()) {
 
 // drain runs the queue until it is empty. Negative rounds never run out.
 func (l *Live) drain(rounds int) {
+	var noneAside time.Duration                                   // is when nothing was last waiting in l.aside
 	for worked := rounds < 0; ; rounds, worked = rounds-1, true { // A worker takes over a loop that has not rested.
-		l.duty.note(time.Since(l.timers.began), worked)
+		now := time.Since(l.timers.began)
+		l.duty.note(now, worked)
 		l.mu.Lock()
-		if len(l.queue) == 0 {
-			l.running = false
+		aside := l.aside
+		if rests := len(l.queue) == 0; rests || rounds == 0 {
+			l.running, l.aside = !rests, nil
 			l.mu.Unlock()
+			if !rests {
+				l.start(job{})
+				runtime.Gosched() // The worker gets this thread, so that it is the poster, and not the loop, that waits for another to wake.
+			}
+			aside.run()
 			return
 		}
-		if rounds == 0 {
-			l.mu.Unlock()
-			l.start(job{})
-			return
+		overdue := aside != nil && now-noneAside > asidePatience
+		if aside == nil || overdue {
+			l.aside, noneAside = nil, now
 		}
 		due := l.queue
 		l.queue = l.spare[:0]
 		l.mu.Unlock()
+		if overdue {
+			l.start(job{aside: aside})
+		}
 		for i, f := range due {
 			if !l.halted {
 				f()
@@ -165,7 +177,7 @@ func (d liveDriver) After(delay time.Duration, f func()) func() {
 
 func (d liveDriver) Offload(work func(context.Context), done func()) {
 	d.l.offloaded.Add(1)
-	d.l.start(job{work, done})
+	d.l.start(job{work: work, done: done})
 }
 
 // withStack keeps a task's stack, which its panic would lose on the way to the loop.

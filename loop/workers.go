@@ -6,10 +6,11 @@ import "context"
 // goroutine would copy its stack several times on the way down, so a few are kept for the next work.
 const maxIdleWorkers = 8
 
-// A job is offloaded work, and what the loop does after it.
+// A job is offloaded work and what the loop does after it, or else what the loop has put aside.
 type job struct {
-	work func(context.Context)
-	done func()
+	work  func(context.Context)
+	done  func()
+	aside sequel
 }
 
 // start gives a job to an idle worker or to a new one, so that no job waits for another.
@@ -24,7 +25,9 @@ func (l *Live) start(j job) {
 // work does jobs until enough workers are idle or the loop stops. The zero job is to take over the running of the loop.
 func (l *Live) work(j job) {
 	for {
-		if j.work == nil {
+		if j.aside != nil {
+			j.aside()
+		} else if j.work == nil {
 			l.drain(-1)
 		} else {
 			j.work(l.ctx)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/controller"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -38,11 +39,18 @@ const (
 type Config struct {
 	// Name is unique in the cluster, and Dir is the node's data directory. The name defaults to that in the certificate.
 	Name, Dir string
+	// RunDir is a directory on a tmpfs, where the node keeps a memo of how far its disk has got. With that, a
+	// restart of the process needs no word from a node that is down. It is /dev/shm by default, or "none".
+	RunDir string
 	// Listen is the host and the first of the node's ports. Advertise is the same
 	// as others see it, if that differs.
 	Listen, Advertise string
 	// Zone names what the node may fail together with. Copies are spread over zones. A node that has had one does not start without.
 	Zone string
+	// Witness makes this a small node that votes and witnesses, and holds no segments, sequencer or clients. A node keeps its role.
+	// With one, three other nodes need no operator after a reboot beside a dead one. It is off because appends then wait for
+	// the witnesses, as on five nodes. Set it on a fourth machine. See journal/memo.md.
+	Witness bool
 	// Version names this build in the cluster's status.
 	Version string
 	// InitialClusterVersion is for tests: the cluster version at which a new cluster starts. Zero means the newest.
@@ -109,6 +117,9 @@ func (c *Config) settle() (err error) {
 			return fmt.Errorf("a loglet cannot be called %q: that protocol is built in", name)
 		}
 	}
+	if v := version.Version(c.InitialClusterVersion); v != 0 && (v < version.Oldest || v > version.Newest) {
+		return fmt.Errorf("the initial cluster version is from %d to %d, not %d", version.Oldest, version.Newest, v)
+	}
 	if c.Advertise == "" {
 		c.Advertise = c.Listen
 	}
@@ -127,6 +138,9 @@ func (c *Config) settle() (err error) {
 	}
 	if min(len(c.InitialMembers), 1)+min(len(c.Join), 1)+min(len(c.Metadata), 1) != 1 {
 		return errors.New("a node needs exactly one of --initial-members, --join and --metadata")
+	}
+	if c.Witness && len(c.Metadata) > 0 {
+		return errors.New("--witness is a vote in the embedded metadata store, so it cannot be used with --metadata")
 	}
 	for _, address := range append([]string{c.Listen, c.Advertise}, c.seeds()...) {
 		_, port, err := net.SplitHostPort(address)

@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/memo"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
@@ -44,6 +45,10 @@ type dataDir struct {
 	writing sync.Mutex
 	written []byte
 	memory  atomic.Pointer[memory]
+
+	// memo is nil if the node keeps none. See memo.go.
+	memo      *memo.Memo
+	closeMemo func()
 
 	counterFile *vouch.File
 	lastCounter atomic.Pointer[[]byte]
@@ -151,6 +156,7 @@ func (f *dataDir) update(edit func(*memory)) error {
 		return err
 	}
 	f.written = text
+	f.memo.NoteVersion(m.Version)
 	f.memory.Store(&m)
 	return nil
 }
@@ -214,6 +220,9 @@ func (f *dataDir) path(name string) string { return filepath.Join(f.dir, name) }
 func (f *dataDir) close() {
 	if f.counterFile != nil {
 		_ = f.counterFile.Close() // Every write was synced.
+	}
+	if f.memo != nil {
+		f.closeMemo()
 	}
 	_ = f.lock.Unlock()
 }

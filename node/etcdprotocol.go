@@ -35,7 +35,7 @@ func (r *incarnation) startEtcdProtocol() error {
 			ReplaceAfter: c.RepairAfter,
 			Check:        etcdloglet.Check, ScrubEvery: c.ScrubEvery,
 
-			Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
+			Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Memo: r.dataDir.memo, Logger: c.Logger,
 		},
 		Disk: self.Disk, Dial: r.etcdProtocol, State: self.Etcd, SetAside: disk.GivenUp(r.dataDir.dir).Take,
 		Save: func(edit func(*etcdcluster.State)) error {

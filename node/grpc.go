@@ -27,13 +27,14 @@ func (r *incarnation) serveGRPC() error {
 	if r.members != nil {
 		leader = r.kv.Leader
 	}
+	r.loop.Post(func() { r.engine.Gateway.LogSlowAppends(r.config.Logger) })
 	r.server = grpcapi.New(grpcapi.Config{
 		Loop: r.loop, Engine: r.engine, MetadataLeader: leader, Keyring: r.keyring, Cluster: r.dataDir.get().Cluster,
 		Ancestors:   func() []string { return r.dataDir.get().ancestry() },
 		Connections: r.connections, AdmitsByName: func() bool { return len(r.admittedWith(r.engine.Store.Admitted())) > 0 },
 		Gate: &r.gate, Ready: r.isReady, HandshakeBacklog: r.identity.HandshakeBacklog,
 	})
-	handshake, options, guards := r.guardClients(r.connections, &r.gate)
+	handshake, options, guards := r.guardClients(r.connections, &r.gate, r.withRemedy)
 	guards.Ready = r.admit
 	lines := r.server.DirectServer(guards)
 	r.onClose(lines.Stop)
@@ -42,7 +43,8 @@ func (r *incarnation) serveGRPC() error {
 			if err := r.admit(ctx, call.FullMethod); err != nil {
 				return nil, err
 			}
-			return guards.Unary(ctx, request, call, handle)
+			response, err := guards.Unary(ctx, request, call, handle)
+			return response, r.withRemedy(err)
 		}),
 		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 			if err := r.admit(stream.Context(), call.FullMethod); err != nil {
@@ -64,8 +66,9 @@ func (r *incarnation) serveGRPC() error {
 }
 
 // admit has a call wait for its turn at the gate. Until the node is ready, it keeps out all calls but those that help to make it so.
+// A witness always does.
 func (r *incarnation) admit(ctx context.Context, method string) error {
-	if err := admission.Await(ctx); err != nil || r.isReady() {
+	if err := admission.Await(ctx); err != nil || r.isReady() && !r.config.Witness {
 		return err
 	}
 	switch method {
@@ -78,7 +81,15 @@ func (r *incarnation) admit(ctx context.Context, method string) error {
 		case <-time.After(statusTimeout):
 		}
 	default:
-		return status.Errorf(codes.Unavailable, "node %s has not reached the metadata store yet%s; see 'switchyard status'", r.config.Name, r.whyNotReady())
+		if r.config.Witness {
+			return r.withRemedy(r.errWitness())
+		}
+		return r.withRemedy(status.Errorf(codes.Unavailable, "node %s has not reached the metadata store yet%s; see 'switchyard status'", r.config.Name, r.whyNotReady()))
 	}
 	return nil
+}
+
+// errWitness is UNKNOWN, since that makes a client try another node.
+func (r *incarnation) errWitness() error {
+	return api.Errorf(api.Error_UNKNOWN, "node %s is a witness, and takes no clients: use the other nodes' endpoints", r.config.Name)
 }

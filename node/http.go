@@ -21,9 +21,14 @@ func (r *incarnation) serveHTTP() error {
 		r.connections.ExpectCredentials(math.MaxInt) // The memory guard bounds them.
 	}
 	advertised, _, _ := net.SplitHostPort(r.config.Advertise)
+	var noClients error
+	if r.config.Witness {
+		noClients = r.errWitness()
+	}
 	r.site = httpapi.New(httpapi.Config{
 		Hosts: append([]string{advertised}, r.config.HTTPHosts...), Logger: r.config.Logger,
 		Identity: r.identity, Keyring: r.keyring, Gate: &r.gate, NodeInfo: nodesOnly(r.serveNodeInfo), WhyNotReady: r.whyNotReady,
+		NoClients: noClients,
 	})
 	httpServer := r.site.Server()
 	httpServer.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {

@@ -50,7 +50,7 @@ type nodeInfo struct {
 	Ticket  uint64 `json:"ticket"`
 	Process uint64 `json:"process"`
 	Address string `json:"address"`
-	// Supports is the newest cluster version that it knows, or zero at 0.2.0.
+	// Supports is the newest cluster version that it knows.
 	Supports version.Version `json:"supports,omitempty"`
 	// Retired names the nodes whose certificates it refuses.
 	Retired []string `json:"retired,omitempty"`
@@ -153,9 +153,6 @@ func (r *incarnation) fetchNodeInfoWithin(ctx context.Context, address string, t
 // meet ties the data directory to a cluster, and makes sure that no other process has this node's name.
 func (r *incarnation) meet() error {
 	c := &r.config
-	if self := r.dataDir.get(); self.Cluster == "" && self.Backup != "" && self.Descent == nil {
-		return fmt.Errorf("an earlier version has restored the data directory %s: run 'switchyard metadata restore' again with this one", c.Dir)
-	}
 	if r.dataDir.get().Cluster == "" && len(c.Metadata) == 0 {
 		if err := r.findCluster(); err != nil {
 			return err

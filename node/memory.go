@@ -34,7 +34,7 @@ type memory struct {
 	// the settings that it looked for one with.
 	Ticket         uint64 `json:"ticket"`
 	InitialMembers string `json:"initial_members,omitempty"`
-	// ClusterVersion is the highest that the node has heard of, if that is above 1.
+	// ClusterVersion is the highest that the node has heard of.
 	ClusterVersion version.Version `json:"cluster_version,omitempty"`
 	// Secure is set for good once the node has served with a certificate.
 	Secure bool `json:"secure,omitempty"`
@@ -42,6 +42,8 @@ type memory struct {
 	Retired []string `json:"retired,omitempty"`
 	// Zone is the one that the node last had. It outlives a restore, so that settings which have lost it are noticed.
 	Zone string `json:"zone,omitempty"`
+	// Witness is set once the node has registered as one. It outlives a restore, whose new store may not know that yet.
+	Witness bool `json:"witness,omitempty"`
 	// Address is the one at which the directory last registered.
 	Address string `json:"address,omitempty"`
 	// FormerAddresses are those from which it has taken the node's name, latest first.

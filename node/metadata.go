@@ -65,7 +65,7 @@ func (r *incarnation) startMembers() error {
 			State: self.Members,
 			Save:  func(state members.State) error { return r.dataDir.saveMembers(self.Disk, state) },
 
-			Client: r.kv.Client(), Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Logger: c.Logger,
+			Client: r.kv.Client(), Store: r.engine.Store, Peers: r.engine.Peers, Witness: r.witness, Memo: r.dataDir.memo, Logger: c.Logger,
 		})
 		r.engine.AddFindings(r.members.Problems)
 		r.engine.AddFindings(r.members.Shortfall)

@@ -225,5 +225,5 @@ func (r *incarnation) register() error {
 	if err := r.loop.Do(r.ctx, r.engine.Join); err != nil {
 		return err
 	}
-	return r.dataDir.update(func(m *memory) { m.Address = c.Advertise })
+	return r.dataDir.update(func(m *memory) { m.Address, m.Witness = c.Advertise, c.Witness })
 }

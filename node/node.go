@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -42,12 +43,20 @@ func Start(config Config) (*Node, error) {
 	if err := config.settle(); err != nil {
 		return nil, err
 	}
+	if err := refuseOldDataDir(config.Dir); err != nil {
+		return nil, err
+	}
 	dataDir, err := openDataDir(config.Dir, config.Name, config.founding())
 	if err != nil {
 		return nil, err
 	}
-	if err = dataDir.keepZone(config.Zone); err == nil && config.InitialMembers[config.Name] != "" {
-		err = dataDir.prepareToFound()
+	if self := dataDir.get(); self.Address != "" && self.Address != moving && self.Witness != config.Witness {
+		err = engine.OtherRole(config.Name, self.Witness)
+	} else if err = dataDir.openMemo(config); err == nil {
+		err = dataDir.keepZone(config.Zone)
+	}
+	if err == nil {
+		err = dataDir.shutOutOlderBuilds(config.InitialMembers[config.Name] != "")
 	}
 	if err != nil {
 		dataDir.close()

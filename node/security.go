@@ -122,7 +122,7 @@ func (r *incarnation) rejoinedProblems() (problems []finding.Finding) {
 }
 
 // guardClients returns what guards the clients' port: the handshake, and the options for each transport.
-func (s security) guardClients(connections *overload.Connections, gate *admission.Gate) (credentials.TransportCredentials, []grpc.ServerOption, direct.Guards) {
+func (s security) guardClients(connections *overload.Connections, gate *admission.Gate, explain func(error) error) (credentials.TransportCredentials, []grpc.ServerOption, direct.Guards) {
 	var (
 		handshake = insecure.NewCredentials()
 		options   = []grpc.ServerOption{experimental.BufferPool(connections.Buffers())}
@@ -135,7 +135,7 @@ func (s security) guardClients(connections *overload.Connections, gate *admissio
 		identify = func(ctx context.Context, call *tap.Info) (context.Context, error) {
 			ctx, err := authorizer.Authenticate(ctx, call)
 			if err != nil {
-				return nil, err
+				return nil, explain(err)
 			}
 			return connections.Admit(ctx, call)
 		}

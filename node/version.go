@@ -14,7 +14,7 @@ import (
 )
 
 // The format of a data directory keeps out a build that would take its files for damage, or overlook some of them.
-// It rises by one with each cluster version. A new directory has the oldest, since it may join a cluster that can still go back.
+// It rises by one with each cluster version. A new directory gets that of [version.Oldest], since it may join a cluster that can still go back.
 const (
 	oldestDataDirFormat = 7
 	newestDataDirFormat = oldestDataDirFormat + int(version.Newest-version.V1)
@@ -35,8 +35,28 @@ func (f *dataDir) required() version.Version {
 	return self.required()
 }
 
-// requireVersion shuts out for good the builds that do not support a cluster version.
-func (r *incarnation) requireVersion(t *loop.Task, v version.Version) error {
+// refuseOldDataDir fails if a directory belongs to a cluster below [version.Oldest]. It only reads,
+// so that the release which wrote the directory can go on with it.
+func refuseOldDataDir(dir string) error {
+	var m memory
+	text, err := os.ReadFile(filepath.Join(dir, memoryFile))
+	switch {
+	case err != nil || m.parse(text) != nil: // Opening the directory says what is wrong, if anything is.
+	case m.required() >= version.Oldest:
+	case m.Cluster != "":
+		return fmt.Errorf("the data directory %s is at cluster version %d, and %w; or move it away, if it is an old copy and its cluster has gone on",
+			dir, m.required(), version.ErrTooOld)
+	case m.Backup != "":
+		return fmt.Errorf("an earlier release has restored the data directory %s: run 'switchyard metadata restore' again with this one", dir)
+	}
+	return nil
+}
+
+// RequiredVersion and RequireVersion complete [engine.Guard].
+func (r *incarnation) RequiredVersion() version.Version { return r.dataDir.required() }
+
+// RequireVersion shuts out for good the builds that do not support a cluster version.
+func (r *incarnation) RequireVersion(t *loop.Task, v version.Version) error {
 	err := t.Block(time.Minute, func(context.Context) error {
 		defer r.dataDir.markSegments()
 		return r.dataDir.update(func(m *memory) { m.require(v) })
@@ -61,7 +81,7 @@ func (f *dataDir) keepClusterVersion(v version.Version) error {
 func (f *dataDir) markSegments() {
 	mark := filepath.Join(segmentsDir, disk.WideMark)
 	_, unlabelled := os.Stat(f.path(ownerFile)) // The volume may not be mounted.
-	if _, missing := os.Stat(f.path(mark)); missing != nil && unlabelled == nil && f.required() >= version.V3 {
+	if _, missing := os.Stat(f.path(mark)); missing != nil && unlabelled == nil {
 		_ = f.labelSegments(mark, nil)
 	}
 }
@@ -70,6 +90,7 @@ func (f *dataDir) markSegments() {
 func (r *incarnation) followClusterVersion() {
 	self, store := r.dataDir.get(), r.engine.Store
 	store.LearnClusterVersion(self.ClusterVersion)
+	store.OnTooOld = r.cancel
 	r.book.transport.Require(uint32(self.required()))
 	store.OnClusterVersion(func() {
 		v := store.ClusterVersion()
@@ -85,30 +106,34 @@ func (r *incarnation) followClusterVersion() {
 // rememberClusterVersion keeps a node that has just joined or founded a cluster from serving before its disk shuts older builds out.
 func (r *incarnation) rememberClusterVersion() error {
 	v, err := loop.Run(r.ctx, r.loop, func(*loop.Task) (version.Version, error) { return r.engine.Store.ClusterVersion(), nil })
-	if err != nil || v == version.V1 {
+	if err != nil {
 		return err
 	}
 	return r.dataDir.keepClusterVersion(v)
 }
 
-// A cluster that this build restores starts at the newest cluster version. If a node of 0.2.0 founded or joined it too, the two builds would
+// A cluster that this build restores starts at the newest cluster version. If a node of an older build founded or joined it too, the two builds would
 // refuse each other, and each would call the other's nodes down. So they do not get that far, and both say which node needs upgrading.
 
-// supportsHeader has the newest cluster version of the node that asks for another's info. 0.2.0 sends none.
+// supportsHeader has the newest cluster version of the node that asks for another's info.
 const supportsHeader = "Switchyard-Supports"
 
-// checkBuild fails if the directory has been restored, and another node supports too old a cluster version to take part.
+// checkBuild fails if another node supports too old a cluster version to share a cluster with this directory.
 func (f *dataDir) checkBuild(other string, supports version.Version) error {
-	if self := f.get(); self.Backup != "" && max(supports, version.V2) < self.required() {
+	switch self := f.get(); {
+	case self.Backup != "" && supports < self.required():
 		return fmt.Errorf("%s was restored by a newer release than %s runs: start every node with that release, and the restore goes on", self.Node, other)
+	case supports < version.Oldest:
+		return fmt.Errorf("%s runs an older release, and %w", other, version.ErrTooOld)
 	}
 	return nil
 }
 
-// prepareToFound treats an initial member's directory that 0.2.0 has restored as if this build had, since this node may be the one to fill the store.
-func (f *dataDir) prepareToFound() error {
+// shutOutOlderBuilds comes before a node does anything. If an older build has restored an initial member's
+// directory, it is treated as if this build had, since this node may be the one to fill the store.
+func (f *dataDir) shutOutOlderBuilds(initialMember bool) error {
 	return f.update(func(m *memory) {
-		if m.Cluster == "" && m.Descent != nil {
+		if m.require(version.Oldest); initialMember && m.Cluster == "" && m.Descent != nil {
 			m.require(version.Newest)
 		}
 	})

@@ -21,20 +21,26 @@ func (r *incarnation) startWitness(t *loop.Task, store *disk.Store) (err error) 
 	if err != nil {
 		return err
 	}
-	store.Expect(recorded.Parts[vouch.SegmentsPart])
+	recalled := r.beginMemo(recorded)
+	store.OnExtent(r.dataDir.memo.NoteExtent)
+	store.Expect(recalled.Expected(recorded.Parts[vouch.SegmentsPart]))
 	var restore uint64
 	if self.Backup != "" {
 		restore = self.Ticket
 	}
 	r.witness, err = vouch.Start(t, r.engine.Endpoint, vouch.Config{
 		Disk: self.Disk, Incarnation: r.engine.Incarnation, Restore: restore, Found: found, Save: save, Timer: r.timeCount,
-		Writes: func() uint64 { return store.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes() },
+		Writes: func() uint64 {
+			return store.Writes() + r.ring.Writes() + r.members.Writes() + r.etcdCluster.Host().Writes()
+		},
 		Witnesses: func() vouch.Witnesses {
 			if r.members.MayPair() {
 				return nil // Two nodes may have to serve alone.
 			}
 			return r.engine.Witnesses()
 		},
+		Recalled:    recalled.Runs,
+		Counted:     r.dataDir.memo.NoteCount,
 		Moved:       r.hasMoved(),
 		Address:     r.config.Advertise,
 		Moves:       self.Moves,
@@ -98,11 +104,16 @@ func (r *incarnation) rivalry() finding.Finding {
 	return finding.DiskOfOtherHistory.With(r.config.Name, r.witness.Verdict(vouch.Group{}).Why)
 }
 
-func (r *incarnation) vouched(incarnation, copyID uint64) bool {
+// Vouched and the other methods of [quorum.Witness] pass the replica's questions on, once the witness has started.
+func (r *incarnation) Vouched(incarnation, copyID uint64) bool {
 	return r.witness != nil && r.witness.Vouched(incarnation, copyID)
 }
 
-func (r *incarnation) unrefuted(incarnation uint64, nodes []string, majority int) bool {
+func (r *incarnation) Complete(incarnation, copyID uint64) bool {
+	return r.witness != nil && r.witness.Complete(incarnation, copyID)
+}
+
+func (r *incarnation) Unrefuted(incarnation uint64, nodes []string, majority int) bool {
 	return r.witness != nil && r.witness.Unrefuted(incarnation, nodes, majority)
 }
 
@@ -124,16 +135,20 @@ func (r *incarnation) Rival() string {
 	return r.witness.Rival()
 }
 
-func (r *incarnation) writing() {
+func (r *incarnation) Wake() {
 	if r.witness != nil {
 		r.witness.Wake()
 	}
 }
 
-// whenWitnessed and hasWitnesses need no guard, since the node takes no message until its witness has started.
-func (r *incarnation) whenWitnessed(acknowledge func()) { r.witness.WhenWitnessed(acknowledge) }
+// WhenWitnessed and the next three need no guard, since the node takes no message until its witness has started.
+func (r *incarnation) WhenWitnessed(acknowledge func()) { r.witness.WhenWitnessed(acknowledge) }
 
-func (r *incarnation) hasWitnesses() bool { return r.witness.HasWitnesses() }
+func (r *incarnation) HasWitnesses() bool { return r.witness.HasWitnesses() }
+
+func (r *incarnation) NextCount() uint64 { return r.witness.NextCount() }
+
+func (r *incarnation) Covers(count uint64) bool { return r.witness.Covers(count) }
 
 // timeCount also keeps the last fsync's length, since the engine's measure of a slowdown takes three.
 func (r *incarnation) timeCount(watch *loop.Stopwatch) func(time.Duration, error) {
@@ -144,16 +159,16 @@ func (r *incarnation) timeCount(watch *loop.Stopwatch) func(time.Duration, error
 	}
 }
 
-// latestBoot may be asked by this node's own engine before the witness has started, if the metadata store is an operator's etcd.
-func (r *incarnation) latestBoot(node string, disk uint64) uint64 {
+// LatestBoot may be asked by this node's own engine before the witness has started, if the metadata store is an operator's etcd.
+func (r *incarnation) LatestBoot(node string, disk uint64) uint64 {
 	if r.witness == nil {
 		return 0
 	}
 	return r.witness.LatestBoot(node, disk)
 }
 
-// machines may be asked as early as [incarnation.latestBoot].
-func (r *incarnation) machines() (own uint32, relied []uint32) {
+// Machines may be asked as early as [incarnation.LatestBoot].
+func (r *incarnation) Machines() (own uint32, relied []uint32) {
 	if r.witness == nil {
 		return 0, nil
 	}

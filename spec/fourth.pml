@@ -1,5 +1,5 @@
 /*
- * The fourth copy, a commit rule that is modelled and not built: see journal/fourth-copy.md.
+ * The fourth copy, which is the fast commit rule on three replicas: see journal/fourth-copy.md.
  *
  * Nodes 0 to 2 are a segment's replicas. Node 3 is its holder, which syncs each batch in a small
  * ring, and node 4 is a listener, which hears in memory what the replicas have synced. A batch
@@ -50,7 +50,7 @@ byte commit, lowest_end = BATCHES;
 #define firm_on(offset) ((firm[0] > (offset)) + (firm[1] > (offset)) + (firm[2] > (offset)))
 #define bare_on(offset) ((acked[0] > (offset)) + (acked[1] > (offset)) + (acked[2] > (offset)))
 
-/* The replicas. The first is on the sequencer's node, and leaves the telling to the others. */
+/* The replicas. No notice is lost here, so the first one's adds nothing, and is left out. */
 
 #if defined(BUG_NOBODY_TELLS) || defined(BUG_SEQUENCER_TELLS_COMMIT) || defined(BUG_SEQUENCER_TELLS_INTENT)
 #define tells(r) false
@@ -125,6 +125,19 @@ inline forget(batch) { may_act && contains(ring, batch) && covered(batch) -> rin
 #define on_all_four (bare_on(commit) == 3 && contains(held, commit))
 #endif
 
+/* With FETCHES a restarted replica seals the holder and takes its batches, and from then on answers for it too. */
+byte fetched;
+
+inline fetch(r) {
+	answered == 0 && r < 3 && contains(restarted & ~absent & ~wiped, r) && !contains(absent | wiped, HOLDER) ->
+	add(sealed, HOLDER);
+	do
+	:: contains(ring, synced[r % 3]) -> synced[r % 3]++
+	:: else -> break
+	od;
+	add(fetched, r)
+}
+
 /* The faults. */
 
 inline restart(n) {
@@ -138,7 +151,7 @@ inline restart(n) {
 /* The disk loses one more batch. With files alone it would still have its counts, which is no worse. */
 inline go_back(n) {
 	may_act && may_go_back(n) ->
-	add(old, n); restart(n);
+	add(old, n); restart(n); fetched = fetched & ~only(n);
 	if
 	:: n < 3 -> synced[n % 3] = max(synced[n % 3], 1) - 1
 	:: n == HOLDER -> ring = 0
@@ -156,8 +169,17 @@ inline wipe(n) {
 	fi
 }
 
-/* A copy that goes during a seal is one that misses it. */
+/* With DAMAGE replica 2 may lose the segment's file, and still witness for the others. */
+bool damaged;
+
+inline damage() { answered == 0 && !damaged -> damaged = true; restart(2); synced[2] = 0 }
+
+/* A copy that goes during a seal is one that misses it. AS_WITNESSED has the holder go first, so that no fetch is merely late. */
+#ifdef AS_WITNESSED
+inline go(n) { n == HOLDER && restarted == 0 && may_go(n) -> add(absent, n) }
+#else
 inline go(n) { answered == 0 && may_go(n) -> add(absent, n) }
+#endif
 
 /* With ONE_STAYS_UP there is no power cut of all, so what has been sent arrives, at every witness too. */
 #ifdef ONE_STAYS_UP
@@ -193,7 +215,10 @@ inline ask(r) {
 	add(sealed, r);
 	tail = max(tail, synced[r % 3]);
 	refuted = witnesses_refute(r % 3);
-	report(r)
+	if
+	:: r == 2 && damaged -> add(answered, r); add(blank, r)
+	:: else -> report(r)
+	fi
 }
 
 inline ask_holder() {
@@ -215,6 +240,10 @@ inline ask_holder() {
 #define copies_suffice (sure != 0 || contains(answered, HOLDER))
 #elif defined(BUG_TWO_COPIES_SUFFICE)
 #define copies_suffice (sure != 0 || size(answered & ~blank) >= 2)
+#elif defined(FETCHES)
+#define copies_suffice (sure != 0 || size(answered & ~blank | ((answered & ~blank & fetched) != 0) << HOLDER) >= 3)
+#elif defined(BEGIN) /* Nothing commits before the begin, so a segment without one needs no holder. */
+#define copies_suffice (sure != 0 || tail == 0 || size(answered & ~blank) >= 3)
 #else
 #define copies_suffice (sure != 0 || size(answered & ~blank) >= 3)
 #endif
@@ -242,8 +271,12 @@ inline decide() {
 	fi;
 	if
 	:: tally_decides && copies_suffice -> end_at(tail)
+#ifdef AS_WITNESSED /* The witnessed rule needs only the tally. No copy that could answer is left out here. */
+	:: else -> promise(resumes, (old | wiped) != 0 || (COPIES & ~answered & ~absent) != 0)
+#else
 	/* Promise 6: intact disks decide without any one node, whichever have restarted. */
 	:: else -> promise(resumes, (old | wiped) != 0 || size(absent | COPIES & ~answered) > 1)
+#endif
 	fi;
 	answered = 0; sure = 0; vouched = 0; unrefuted = 0; blank = 0; tail = 0
 }
@@ -289,6 +322,12 @@ end:	do
 	each(hold)
 	each(forget)
 	:: d_step { commit < BATCHES && (on_all_four || firm_on(commit) >= MAJORITY) -> commit++; check() }
+#ifdef DAMAGE
+	:: d_step { damage() }
+#endif
+#ifdef FETCHES
+	each(fetch)
+#endif
 	each(crash)
 	each(go_back)
 	each(wipe)

@@ -76,7 +76,7 @@ const (
 	noNotice notice = iota
 	// intent comes from the sequencer, as it sends the batch.
 	intent
-	// synced comes from each replica but the first, before its acknowledgement.
+	// synced comes from each replica, before its acknowledgement.
 	synced
 )
 
@@ -180,10 +180,10 @@ func (r rule) seal(l layout, f faults, t trace) outcome {
 	}
 	found, decided := t.data&present&^lost != 0, true
 	if r.fourth && l.nodes >= 5 && running&l.copies() == 0 {
-		decided = (l.copies() &^ (present &^ blank)).size() <= 1
+		decided = (l.copies() & present &^ blank).size() >= 3
 		if t.told && !found && running&^f.late != 0 {
 			if r.notice == synced {
-				damaged |= t.data &^ 1
+				damaged |= t.data
 			} else if l.copies()&f.absent != 0 {
 				decided = false
 			}

@@ -51,7 +51,7 @@ nodes() {
 }
 
 clients() {
-	try "Real nodes do not replay a seed exactly, so write the case as a test." make python rust
+	try "Real nodes do not replay a seed exactly, so write the case as a test." make python rust java
 }
 
 [[ $# -gt 0 ]] || set -- simulator packages nodes

@@ -9,8 +9,8 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/stamps"
 )
 
-// version is set by the linker.
-var version = "unknown"
+// version is set by the linker, if make builds the binary.
+var version string
 
 func main() {
 	if err := stamps.Join(); err != nil {

@@ -59,7 +59,6 @@ spec:
           args:
             # A node takes its name from its certificate. A pod's name comes back, and a retired node's must not.
             - node
-            - --dir=/var/lib/switchyard/data
             - --certs=/etc/switchyard/certs
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).switchyard:7400
@@ -67,6 +66,8 @@ spec:
             - --http-hosts=$(POD).switchyard.$(NAMESPACE).svc
             - --log-format=json
           env:
+            - {name: SWITCHYARD_DIR, value: /var/lib/switchyard/data}
+            - {name: SWITCHYARD_RUN_DIR, value: /run/switchyard}
             - name: POD
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
@@ -100,12 +101,16 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/switchyard}
+            - {name: memo, mountPath: /run/switchyard}
             # Each pod sees only its own key, so that retiring a node shuts out whoever has read that. A renewal takes a restart.
             # The files are mounted one by one, since a mounted directory is emptied when the secret changes.
             - {name: certs, mountPath: /etc/switchyard/certs/ca.crt, subPath: ca.crt, readOnly: true}
             - {name: certs, mountPath: /etc/switchyard/certs/tls.crt, subPathExpr: $(POD).crt, readOnly: true}
             - {name: certs, mountPath: /etc/switchyard/certs/tls.key, subPathExpr: $(POD).key, readOnly: true}
       volumes:
+        # The node's memo outlives a container, and goes with the pod. Never make this a hostPath, which outlives the pod's move to another machine.
+        - name: memo
+          emptyDir: {medium: Memory, sizeLimit: 16Mi}
         - name: certs
           secret:
             secretName: switchyard-certs

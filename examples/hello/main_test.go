@@ -25,9 +25,12 @@ func TestHelloRunsTwice(t *testing.T) {
 	require.Equal(t, "0 hello\n"+"0 hello\n1 hello\n", read(t, output.Name()))
 }
 
-func TestTheReadmeHasThisWholeProgram(t *testing.T) {
-	_, program, _ := strings.Cut(read(t, "main.go"), "\n") // The README leaves out the comment on the first line.
-	require.Contains(t, read(t, "../../README.md"), "```go\n"+program+"```")
+func TestTheReadmesCodeIsPartOfThisProgram(t *testing.T) {
+	_, code, found := strings.Cut(read(t, "../../README.md"), "```go\n")
+	require.True(t, found)
+	code, _, _ = strings.Cut(code, "\n```")
+	require.Contains(t, code, "Append")
+	require.Contains(t, read(t, "main.go"), strings.ReplaceAll("\n"+code, "\n", "\n\t")+"\n")
 }
 
 func read(t *testing.T, path string) string {

@@ -24,7 +24,9 @@ func (e *Engine) diagnose(t *loop.Task, s *ClusterStatus, down []*health.Peer, s
 	}
 	outages := atDepth(absences, finding.Fault)
 	causes, faults, symptoms := atDepth(s.found, finding.Cause), atDepth(s.found, finding.Fault), atDepth(s.found, finding.Symptom)
-	switch {
+	switch vouch := e.VouchNeeded(); {
+	case !storeAnswers && len(vouch) > 0: // No word helps if half of the voters are gone, which a node that has restarted does not know.
+		problems, consequences = slices.Concat(vouch, causes, outages, faults), append(finding.StoreSilentWithNodesDown.Only(), symptoms...)
 	case !storeAnswers && e.Store.Refusal() != nil: // Before 3.5, a full etcd refuses reads too. The refusal is among the causes.
 		problems, consequences = slices.Concat(causes, outages, faults), symptoms
 	case !storeAnswers && e.lacksMajority(down):
@@ -66,7 +68,7 @@ func (e *Engine) describeAbsence(t *loop.Task, p *health.Peer, storeAnswers bool
 		return finding.NodeReplaced.With(p.Name, away)
 	case drained:
 		return finding.NodeDownAndDrained.With(p.Name, away)
-	case len(e.Peers.All()) <= 3:
+	case len(e.Store.StorageNodes()) <= 3 && !e.Store.IsWitness(p.Name):
 		return finding.NodeDownWithoutSpare.With(p.Name, away)
 	}
 	return finding.NodeDown.With(p.Name, away)

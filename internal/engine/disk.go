@@ -19,10 +19,12 @@ const (
 	// A disk is hung once an fsync has taken hungAfter.
 	hungAfter = time.Second
 	// A disk is slow if the median of its last fsyncWindow fsyncs is above slowFloor, and
-	// slowFactor times that of two other nodes. It has recovered at half of that limit.
+	// slowFactor times that of two other nodes. It has recovered at half of that limit. The others
+	// slow down as they take over its work, so a limit that has risen since clears it only within alikeFactor of them.
 	fsyncWindow = 5
 	slowFloor   = 40 * time.Millisecond
 	slowFactor  = 10
+	alikeFactor = 2
 	// That must have lasted for slowFor. When storage that all nodes share slows down, a busy node
 	// notices first, and the idle ones' medians take three seconds and a ping to follow.
 	// It also bounds how far a verdict is backdated: a process that was frozen in the middle
@@ -46,6 +48,8 @@ type diskJudge struct {
 
 	// slowSince is when the fsyncs that are now above the limit began to be, or zero.
 	slowSince time.Time
+	// exceeded is the limit by which the disk was found slow.
+	exceeded time.Duration
 
 	// hungAfter, if longer, replaces the constant: a disk that is as slow as most is not hung.
 	hungAfter time.Duration
@@ -63,6 +67,7 @@ func (e *Engine) TimeFsync(watch *loop.Stopwatch) (done func(took time.Duration,
 	return func(took time.Duration, err error) {
 		if err == nil {
 			j.recent = append(j.recent[max(0, len(j.recent)+1-fsyncWindow):], fsync{began, took})
+			e.Peers.TimeSync(0, took)
 		}
 		if e.OnFsync != nil {
 			e.OnFsync(took)
@@ -91,7 +96,9 @@ func (j *diskJudge) judge(r *health.Report, now time.Time, status disk.Health, n
 		stalled = max(stalled, j.pending.Blocked())
 	}
 	if j.state == health.DiskSlow {
-		limit /= 2
+		limit = min(limit/2, max(j.exceeded/2, limit*alikeFactor/slowFactor))
+	} else {
+		j.exceeded = limit
 	}
 	r.Fsync = j.latency()
 	if limit == 0 || r.Fsync <= limit {

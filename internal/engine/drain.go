@@ -9,7 +9,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/flow/background"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -71,8 +70,6 @@ func (e *Engine) DrainNode(t *loop.Task, name string, d time.Duration, request u
 			return nil
 		case n.State != metastore.Serving:
 			return api.Errorf(api.Error_INVALID, "%s is %s, and so cannot be drained", name, n.State)
-		case e.Store.ClusterVersion() < version.V2:
-			return api.Errorf(api.Error_INVALID, "a drain needs cluster version 2: see 'switchyard upgrade confirm'")
 		}
 		if why := e.costOfStopping(t, name, drains); why != "" {
 			return api.Errorf(api.Error_INVALID, "%s is not drained, because %s", name, why)

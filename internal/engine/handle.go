@@ -68,6 +68,9 @@ func (l Log) Append(records []batch.Record, done func([]dedup.Answer, error)) {
 // Submit is [gateway.Gateway.Submit] for this log.
 func (l Log) Submit(r *gateway.Request) { l.engine.Gateway.Submit(l.log, r) }
 
+// Ask is [gateway.Gateway.Ask] for this log.
+func (l Log) Ask(r *gateway.Request) { l.engine.Gateway.Ask(l.log, r) }
+
 // CheckTail is [gateway.Gateway.CheckTail] for this log.
 func (l Log) CheckTail(done func(*sequencer.Tail, error)) { l.engine.Gateway.CheckTail(l.log, done) }
 

@@ -25,6 +25,9 @@ func (e *Engine) CreateLog(t *loop.Task, name string, request chain.SwapRequest)
 	if err == nil {
 		_, err = e.Gateway.Tail(t, log)
 	}
+	if err == nil {
+		e.Recorder.AwaitCreated(t, name)
+	}
 	return err
 }
 

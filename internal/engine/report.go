@@ -23,44 +23,18 @@ const tableFullFor = 5 * time.Second
 
 var reportMethod = rpc.Method[reportRequest, nodeReport]{Name: "engine.report"}
 
-type reportRequest struct {
-	// Brief leaves out the dormant logs that are well.
-	Brief bool `cbor:",omitempty"`
-	// Coded says that the caller reads Findings. A node of 110b5a70 ignores it, and never sets it.
-	Coded bool `cbor:",omitempty"`
-}
+// A reportRequest always has both fields set, which only a node of 0.2.1 needs.
+type reportRequest struct{ Brief, Coded bool }
 
 // A nodeReport is what only one node can know, for another's [ClusterStatus].
 type nodeReport struct {
-	Findings []finding.Finding `cbor:",omitempty"`
-	// Found, by depth, and Warnings are the findings as the bare lines that a node of 110b5a70 sends and expects.
-	Found     [finding.Risk][]string
-	Warnings  []string
-	Balancing []string `cbor:",omitempty"`
+	Findings  []finding.Finding `cbor:",omitempty"`
+	Balancing []string          `cbor:",omitempty"`
 	// NoStore is set if the metadata store does not answer it.
 	NoStore     bool
 	Unreachable []string
 	// Logs are those that it sequences, or that its clients use.
 	Logs []logReport
-}
-
-// findings returns those of a node of either build.
-func (r *nodeReport) findings() []finding.Finding {
-	all := r.Findings
-	for depth, lines := range append(r.Found[:], r.Warnings) {
-		for _, line := range lines {
-			all = append(all, finding.FromOlderBuild(finding.Depth(depth), line))
-		}
-	}
-	return all
-}
-
-// dropCodes rewrites the report for a node of 110b5a70.
-func (r *nodeReport) dropCodes() {
-	for depth := range r.Found {
-		r.Found[depth] = finding.Lines(atDepth(r.Findings, finding.Depth(depth)))
-	}
-	r.Findings, r.Warnings = nil, finding.Lines(atDepth(r.Findings, finding.Risk))
 }
 
 type logReport struct {
@@ -76,7 +50,7 @@ type logReport struct {
 	Load      gateway.Load `cbor:",omitzero"`
 }
 
-func (e *Engine) serveReport(t *loop.Task, _ string, req *reportRequest) (*nodeReport, error) {
+func (e *Engine) serveReport(t *loop.Task, _ string, _ *reportRequest) (*nodeReport, error) {
 	store := loop.Spawn(t, func(t *loop.Task) (struct{}, error) {
 		if t.Since(e.storeAnswered) < stuckAfter {
 			return struct{}{}, nil
@@ -87,7 +61,7 @@ func (e *Engine) serveReport(t *loop.Task, _ string, req *reportRequest) (*nodeR
 		})
 	})
 	began := t.Now()
-	own := &nodeReport{Logs: e.reportOnLogs(t, req.Brief), Balancing: e.Balancer.Doing()}
+	own := &nodeReport{Logs: e.reportOnLogs(t), Balancing: e.Balancer.Doing()}
 	add := func(found ...finding.Finding) { own.Findings = append(own.Findings, found...) }
 	add(e.Repairer.DirWarnings(t)...)
 	_, err := store.Wait(t)
@@ -108,9 +82,6 @@ func (e *Engine) serveReport(t *loop.Task, _ string, req *reportRequest) (*nodeR
 	for _, source := range e.sources {
 		add(source()...)
 	}
-	if !req.Coded {
-		own.dropCodes()
-	}
 	for _, p := range e.Peers.All() {
 		if p.Down && e.Since(p.Since) > stuckAfter {
 			own.Unreachable = append(own.Unreachable, p.Name)
@@ -127,8 +98,9 @@ func (e *Engine) checkStore(t *loop.Task, read func(*loop.Task) error) error {
 	return err
 }
 
-// reportOnLogs describes the logs that this node sequences, or that its clients use.
-func (e *Engine) reportOnLogs(t *loop.Task, brief bool) (reports []logReport) {
+// reportOnLogs describes the logs that this node sequences, or that its clients use,
+// but for the dormant ones that are well.
+func (e *Engine) reportOnLogs(t *loop.Task) (reports []logReport) {
 	var checks storageChecks
 	report := func(log *virtuallog.Log) (passed bool) {
 		l, own := e.reportOnLog(t, log), e.Sequencers.Sequencer(log)
@@ -143,11 +115,6 @@ func (e *Engine) reportOnLogs(t *loop.Task, brief bool) (reports []logReport) {
 	}
 	for _, log := range e.Gateway.Loaded() {
 		e.reported.Add(log)
-	}
-	if !brief {
-		for _, log := range e.Sequencers.Sequenced() {
-			e.reported.Add(log)
-		}
 	}
 	e.reported.Visit(t, e.proxies.premise(), report)
 	_ = loop.Each(t, checks.all, func(t *loop.Task, _ int, check *storageCheck) error {

@@ -28,13 +28,11 @@ func (e *Engine) CreateStandby(t *loop.Task, name string, request chain.SwapRequ
 	}
 	if err := e.Store.Sync(t); err != nil {
 		return err
-	} else if e.Store.ClusterVersion() < version.V2 {
-		return api.Errorf(api.Error_INVALID, "a copy of a log needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", version.V2)
 	}
 	if e.Store.ClusterVersion() < version.V4 {
 		source.Endpoints = ""
 	}
-	request.Source, request.Marked = source, e.Store.ClusterVersion() >= version.V3
+	request.Source, request.Marked = source, true
 	return e.CreateLog(t, name, request)
 }
 
@@ -64,9 +62,6 @@ func (l Log) MayDescendFrom(id uint64) bool {
 
 // KeepSourceCounts must come before an import with a generation or an epoch that [dedup.Outgrows] the counts last returned.
 func (l Log) KeepSourceCounts(t *loop.Task, now chain.SourceCounts) (chain.SourceCounts, error) {
-	if l.engine.Store.ClusterVersion() < version.V3 { // A node of 0.2.0 ignores the counts, and must still arrive at the same epoch.
-		now = chain.SourceCounts{Generation: dedup.WithoutResets(now.Generation)}
-	}
 	if c := l.Chain(); c.Left() != nil || !dedup.Outgrows(now.Report(), c.SourceCounts.Report()) {
 		return c.SourceCounts, nil
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -72,9 +71,9 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 	store := loop.Spawn(t, func(t *loop.Task) (bool, error) { return e.checkStore(t, e.Store.Sync) == nil, nil })
 	store.DoneWithin(t, stuckAfter/10) // It may tell of new nodes and logs.
 	nodes := slices.Clone(e.Peers.All())
-	heard, brief := make([]*nodeReport, len(nodes)), e.Store.ClusterVersion() >= version.V2
+	heard := make([]*nodeReport, len(nodes))
 	_ = loop.Each(t, nodes, func(t *loop.Task, i int, p *health.Peer) error {
-		if heard[i] = e.hear(t, p, brief); heard[i] != nil && brief {
+		if heard[i] = e.hear(t, p); heard[i] != nil {
 			s.brief = append(s.brief, p.Name)
 		}
 		return nil
@@ -104,12 +103,12 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 	heard = slices.DeleteFunc(heard, func(h *nodeReport) bool { return h == nil })
 	e.describeLogs(t, s, heard)
 	for _, h := range heard {
-		s.add(h.findings()...)
+		s.add(h.Findings...)
 		s.Balancing = append(s.Balancing, h.Balancing...)
 	}
 	e.describeUpgrade(s)
-	e.describeFastLogs(s)
 	e.describeDrains(s)
+	e.describeWitnesses(s)
 	e.describeQuotas(t, s)
 	e.describeCopies(t, s)
 	e.diagnose(t, s, down, storeAnswers)
@@ -117,12 +116,12 @@ func (e *Engine) ClusterStatus(t *loop.Task) *ClusterStatus {
 }
 
 // hear returns a node's report, or nil. It waits for no node that is down.
-func (e *Engine) hear(t *loop.Task, p *health.Peer, brief bool) *nodeReport {
+func (e *Engine) hear(t *loop.Task, p *health.Peer) *nodeReport {
 	if p.Down {
 		return nil
 	}
 	call := loop.Spawn(t, func(t *loop.Task) (*nodeReport, error) {
-		return reportMethod.Call(t, e.Endpoint, p.Name, &reportRequest{Brief: brief, Coded: true}, 2*stuckAfter)
+		return reportMethod.Call(t, e.Endpoint, p.Name, &reportRequest{Brief: true, Coded: true}, 2*stuckAfter)
 	})
 	for !call.DoneWithin(t, stuckAfter/20) {
 		e.Peers.Quicken()

@@ -26,10 +26,7 @@ func (e *Engine) serveRequire(t *loop.Task, _ string, v *version.Version) (*rpc.
 	if *v > version.Newest {
 		return nil, fmt.Errorf("its build supports only cluster version %d", version.Newest)
 	}
-	if e.config.RequireVersion == nil {
-		return &rpc.Nothing{}, nil
-	}
-	return &rpc.Nothing{}, e.config.RequireVersion(t, *v)
+	return &rpc.Nothing{}, e.guard.RequireVersion(t, *v)
 }
 
 // CheckUpgrade fails unless every node is up and supports the newest cluster version. It goes by what the nodes
@@ -43,7 +40,7 @@ func (e *Engine) CheckUpgrade() error {
 
 // cutShort ends a message about a version that has not risen, which an operator would otherwise take to mean that nodes can go back.
 func (e *Engine) cutShort() string {
-	if e.config.Required == nil || e.config.Required() <= e.Store.ClusterVersion() {
+	if e.guard.RequiredVersion() <= e.Store.ClusterVersion() {
 		return ""
 	}
 	return "; a confirmation was cut short, so some nodes refuse older builds already: run the new build on every node"
@@ -98,42 +95,6 @@ func (e *Engine) ConfirmUpgrade(t *loop.Task) error {
 	}
 }
 
-// leaveVersion1 comes before an accepted loss. A build of version 1 deletes the copies that were given up, and as
-// the next sequencer it lets a deposed leader in. Unlike a confirmation this cannot wait for the nodes that are down,
-// since the loss is usually theirs. If one returns with such a build, it cannot load the metadata, and so keeps its copies.
-func (e *Engine) leaveVersion1(t *loop.Task) error {
-	if e.Store.ClusterVersion() >= version.V2 {
-		return nil
-	}
-	var up, older []string
-	for _, n := range e.Store.Nodes() {
-		if p := e.Peers.Get(n.Name); p.Up && p.Supports < version.V2 {
-			older = append(older, n.Name)
-		} else if p.Up {
-			up = append(up, n.Name)
-		}
-	}
-	if len(older) > 0 {
-		return api.Errorf(api.Error_INVALID, "nothing was given up, since an older build would delete copies that return, and could let a deposed leader in: "+
-			"first upgrade %s, without waiting for a healthy cluster", strings.Join(older, ", "))
-	}
-	if err := e.requireAt(t, up, version.V2); err != nil {
-		return err
-	}
-	return e.Store.RaiseClusterVersion(t, version.V2)
-}
-
-// CheckFenceReset fails at cluster version 1, whose digests have no generation. After a reset,
-// a sequencer could take a raise of the fence for a retry from the last generation, and only acknowledge it.
-func (e *Engine) CheckFenceReset(t *loop.Task) error {
-	if e.Store.ClusterVersion() >= version.V2 {
-		return nil
-	} else if err := e.Store.Sync(t); err != nil || e.Store.ClusterVersion() >= version.V2 {
-		return err
-	}
-	return api.Errorf(api.Error_INVALID, "a reset of the fence needs cluster version %d, or a later raise could pass for a retry: upgrade every node, and run 'switchyard upgrade confirm'", version.V2)
-}
-
 func (e *Engine) requireAt(t *loop.Task, names []string, v version.Version) error {
 	return loop.Each(t, names, func(t *loop.Task, _ int, name string) error {
 		if _, err := requireMethod.Call(t, e.Endpoint, name, &v, requireTimeout); err != nil {
@@ -146,9 +107,6 @@ func (e *Engine) requireAt(t *loop.Task, names []string, v version.Version) erro
 
 // describeUpgrade gives only a warning for an unfinished upgrade, since each step of one waits for a healthy cluster.
 func (e *Engine) describeUpgrade(s *ClusterStatus) {
-	for _, name := range e.unsupportedPeers() {
-		s.add(finding.BuildTooOld.With(name))
-	}
 	current := e.Store.ClusterVersion()
 	if !e.Store.Loaded() || current >= version.Newest {
 		return
@@ -160,23 +118,4 @@ func (e *Engine) describeUpgrade(s *ClusterStatus) {
 	} else {
 		s.add(finding.UpgradeUnconfirmed.With(current, version.Newest))
 	}
-}
-
-// unsupportedPeers names the nodes that run 0.1.0. That build says the same as 110b5a70 when it connects, so only its reports give it away.
-func (e *Engine) unsupportedPeers() (names []string) {
-	for _, p := range e.Peers.All() {
-		if p.Up && p.Incarnation != 0 && !p.StrongDigests {
-			names = append(names, p.Name)
-		}
-	}
-	return names
-}
-
-// checkPeerBuilds keeps this build from joining a cluster in which 0.1.0 is still running.
-func (e *Engine) checkPeerBuilds() error {
-	if names := e.unsupportedPeers(); len(names) > 0 {
-		return fmt.Errorf("this build cannot serve beside 0.1.0, which is running on %s: stop every node of 0.1.0 before you start any with this build",
-			strings.Join(names, ", "))
-	}
-	return nil
 }

@@ -176,6 +176,7 @@ func (e *Engine) AcceptLoss(t *loop.Task, ref Ref, number uint64, giveUp *batch.
 // AcceptLossKeeping is [repair.Repairer.AcceptLoss] for the segment with a number. Nothing
 // is lost of one that has been trimmed away, or is open and works.
 func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp *batch.Position, keep uint64) (lost repair.Loss, err error) {
+	e.Repairer.CallRoll(t)
 	log, err := e.latest(t, ref)
 	if err != nil {
 		return lost, err

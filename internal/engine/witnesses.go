@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/switchyard-log/switchyard/internal/cluster/finding"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/control/zones"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -80,4 +83,37 @@ func (e *Engine) ExposedCopies() (own []loglet.Member) {
 		}
 	}
 	return own
+}
+
+// checkRole fails unless this node may take the role that its settings give it, given its record.
+func (e *Engine) checkRole(n metastore.Node) error {
+	switch witness := e.config.Self.Witness; {
+	case witness && e.Store.ClusterVersion() < version.V4 && len(e.Store.Nodes()) > 0: // The first to join sets the version.
+		return fmt.Errorf("a witness needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", version.V4)
+	case n.Name == "" || n.Witness == witness:
+		return nil
+	}
+	return OtherRole(n.Name, n.Witness)
+}
+
+// OtherRole is the error of a node whose settings do not give it the role in which it has joined.
+func OtherRole(name string, wasWitness bool) error {
+	if wasWitness {
+		return fmt.Errorf("node %s has joined as a witness: start it with --witness, or retire it and add a node under a new name", name)
+	}
+	return fmt.Errorf("node %s has joined to hold segments: start it without --witness, or retire it and add a witness under a new name", name)
+}
+
+// describeWitnesses warns of a fourth node that is of no use as a witness, because the store does not grow to four voters in three zones.
+func (e *Engine) describeWitnesses(s *ClusterStatus) {
+	nodes := slices.DeleteFunc(e.Store.Nodes(), func(n metastore.Node) bool { return n.State != metastore.Serving })
+	var all []string
+	for _, n := range nodes {
+		all = append(all, n.Zone)
+	}
+	for _, n := range nodes {
+		if n.Witness && !n.Metadata && len(nodes) == manyNodes-1 && zones.Count(all) >= 3 && zones.Survivors(all) < 3 {
+			s.add(finding.WitnessUnused.With(n.Name))
+		}
+	}
 }

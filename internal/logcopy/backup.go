@@ -111,11 +111,11 @@ func (b *Backup) find(ctx context.Context) (_ *api.Source, _ Place, err error) {
 
 func (b *Backup) source() *api.Source {
 	m := b.manifest
-	return &api.Source{ClusterId: m.Cluster, Log: m.Log, LogId: m.LogID, Start: m.Start}
+	return &api.Source{ClusterId: m.Cluster, Log: m.Log, LogId: m.LogID, Start: m.Start, Compressed: m.Compressed}
 }
 
 func (b *Backup) create(ctx context.Context, of *api.Source) error {
-	m := manifest{Format: backupFormat, Cluster: of.ClusterId, Log: of.Log, LogID: of.LogId, Recipients: b.Recipients, Start: of.Start, End: of.Start}
+	m := manifest{Format: backupFormat, Cluster: of.ClusterId, Log: of.Log, LogID: of.LogId, Recipients: b.Recipients, Start: of.Start, End: of.Start, Compressed: of.Compressed}
 	if now, err := b.list(ctx); now != nil || err != nil {
 		return err
 	} else if _, err := b.putID(ctx, m, ""); err != nil {

@@ -69,10 +69,12 @@ type manifest struct {
 	Generation uint64 `json:"generation"`
 	Epoch      uint64 `json:"epoch"`
 	Checksum   string `json:"sha256"`
+	// Compressed is set if the log was when the backup began. It is only a default for a restore. The checksum leaves it out, since release 0.2.1 would.
+	Compressed bool `json:"compressed,omitempty"`
 }
 
 func (m manifest) sum() string {
-	m.Checksum = ""
+	m.Checksum, m.Compressed = "", false
 	text, _ := json.Marshal(m) // Numbers and strings always encode.
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
@@ -205,7 +207,7 @@ func decodePart(object []byte, logID uint64, of part, identities []age.Identity)
 		}
 		from, to, ok := extent(p)
 		for _, r := range p.Runs {
-			ok = ok && r.BatchSize > 0
+			ok = ok && r.EntriesEach() > 0 && (len(r.Tags) == 0 || uint64(len(r.Tags)) == endOf(r)-r.Position)
 		}
 		if !ok || p.LogId != logID || from != at.Position {
 			return nil, errors.New("it has the entries of another log, or of other positions")

@@ -1,6 +1,8 @@
 package logcopy
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -29,7 +31,7 @@ func endOf(r *api.Run) uint64 {
 
 func size(p *Piece) (bytes int) {
 	for _, r := range p.Runs {
-		bytes += len(r.Entries)
+		bytes += len(r.Entries) + len(r.Tags)*batch.TagSize
 	}
 	return bytes
 }
@@ -45,15 +47,18 @@ func clip(p *Piece, from, to uint64) bool {
 	for _, r := range p.Runs {
 		first, end := max(r.Position, from), endOf(r)
 		if first < to && to < end {
-			end = to - (to-r.BatchStart)%uint64(r.BatchSize)
+			end = to - (to-r.BatchStart)%r.EntriesEach()
 			r.Entries, _ = batch.Entries(r.Entries).Cut(int(max(end, r.Position) - r.Position))
 		}
 		if first >= min(end, to) {
 			continue
 		}
+		if len(r.Tags) > 0 {
+			r.Tags = r.Tags[first-r.Position : end-r.Position]
+		}
 		if first > r.Position {
 			_, r.Entries = batch.Entries(r.Entries).Cut(int(first - r.Position))
-			r.Position, r.BatchStart, r.AfterSegmentId = first, first-(first-r.BatchStart)%uint64(r.BatchSize), r.SegmentId
+			r.Position, r.BatchStart, r.AfterSegmentId = first, first-(first-r.BatchStart)%r.EntriesEach(), r.SegmentId
 		}
 		kept = append(kept, r)
 	}
@@ -63,9 +68,10 @@ func clip(p *Piece, from, to uint64) bool {
 
 // A packer turns a reader's chunks, which end anywhere, into pieces that end with whole atomic batches.
 type packer struct {
-	// at is the end of the last whole batch, and partial has the encoded entries from there on.
+	// at is the end of the last whole batch, and partial has the encoded entries from there on. Tags has one for each of those.
 	at      Place
 	partial []byte
+	tags    []uint64
 }
 
 // pack emits every atomic batch that a chunk completes. It keeps none of the chunk's memory.
@@ -81,21 +87,27 @@ func (k *packer) pack(chunk client.Chunk, emit func(*Piece) error) error {
 	var run *api.Run
 	for e := range chunk.All() {
 		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, entriesField, protowire.BytesType), e.Data)
-		if e.Position+1 < e.BatchEnd {
+		if k.tags = append(k.tags, e.Tag); e.Position+1 < e.BatchEnd {
 			continue
 		}
-		time, batchSize := e.Time.UnixMicro(), uint32(e.BatchEnd-e.BatchStart)
-		if run != nil && run.Time == time && run.Fence == e.Fence && run.Generation == e.Generation && run.BatchSize == batchSize &&
+		time, batchSize := e.Time.UnixMicro(), e.BatchEnd-e.BatchStart
+		if run != nil && run.Time == time && run.Fence == e.Fence && run.Generation == e.Generation && run.EntriesEach() == batchSize &&
 			len(run.Entries)+len(buffer) <= api.CoalesceBytes && e.BatchEnd-run.Position <= api.MaxBatchEntries {
 			run.Entries = run.Entries[:len(run.Entries)+len(buffer)]
 		} else {
 			run = &api.Run{
 				Entries: buffer, Position: k.at.Position, Time: time, Fence: e.Fence, Generation: e.Generation,
-				BatchStart: e.BatchStart, BatchSize: batchSize, SegmentId: e.SegmentID, AfterSegmentId: k.at.Segment,
+				BatchStart: e.BatchStart, BatchSize: uint32(batchSize), SegmentId: e.SegmentID, AfterSegmentId: k.at.Segment,
 			}
 			piece.Runs = append(piece.Runs, run)
 		}
-		k.at, bytes, buffer = Place{e.BatchEnd, e.SegmentID}, bytes+len(buffer), buffer[len(buffer):]
+		tagsBefore := len(run.Tags)
+		if tagsBefore > 0 || slices.ContainsFunc(k.tags, func(tag uint64) bool { return tag != 0 }) {
+			untagged := make([]uint64, int(k.at.Position-run.Position)-tagsBefore)
+			run.Tags, run.BatchSize = append(append(run.Tags, untagged...), k.tags...), run.BatchSize|api.HasTags
+		}
+		bytes += len(buffer) + (len(run.Tags)-tagsBefore)*batch.TagSize
+		k.at, k.tags, buffer = Place{e.BatchEnd, e.SegmentID}, k.tags[:0], buffer[len(buffer):]
 		if bytes >= pieceBytes || len(piece.Runs) == api.MaxImportRuns {
 			if err := emit(piece); err != nil {
 				return err

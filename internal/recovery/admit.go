@@ -11,6 +11,7 @@ import (
 
 // A node joins, takes a copy of the next segment, and the store is lost before any other node has written its name down.
 // A restore would not wait for it. So a node's record says that it is joining until a majority's manifests name it, and until then it takes no copy.
+// A node that changes its disk joins again in the same way, or a restore could take the former disk for intact.
 //
 // Only the nodes that have been admitted count, or several newcomers could be a majority that knows only of each other.
 
@@ -53,7 +54,7 @@ func (b *Recorder) tryAdmission(t *loop.Task, timeout time.Duration) (admitted b
 // Admitters lists the groups of nodes of which a majority must record a new one. It leaves out those that an operator has given
 // up, so that they can be replaced. While fewer than three are admitted, it takes a majority that counts the newcomers as well.
 func (b *Recorder) Admitters() [][]string {
-	var admitted, all []string
+	var admitted, fellows, all []string
 	for _, n := range b.logs.Store.Nodes() {
 		if n.Swept == 0 || n.State != metastore.Serving && !b.peers.Get(n.Name).Up {
 			continue
@@ -62,8 +63,13 @@ func (b *Recorder) Admitters() [][]string {
 		if !n.Joining {
 			admitted = append(admitted, n.Name)
 		}
+		if n.Name != b.Name && (!n.Joining || n.Rejoined) {
+			fellows = append(fellows, n.Name)
+		}
 	}
-	switch {
+	switch self, _ := b.logs.Store.Node(b.Name); {
+	case self.Rejoined && len(fellows) >= 2:
+		return [][]string{b.recordersOfDisk(fellows)}
 	// After a restore the third of three needs only one of the others, since the second knows it from before.
 	// A newcomer needs both, or the loss of one disk could leave no trace of it.
 	case len(admitted) == 0, len(admitted) == 2 && len(b.logs.Store.Nodes()) == 3 && len(all) == 3 && b.predatesRestore(b.Name):
@@ -75,6 +81,18 @@ func (b *Recorder) Admitters() [][]string {
 		return [][]string{admitted, all}
 	}
 	return [][]string{admitted}
+}
+
+// recordersOfDisk returns the nodes of which a majority must record this node's new disk. Its own manifest
+// is of no use, since it leaves with that disk. Two others are the least, since a restore may miss one.
+//
+// If half of the others are down, the rest are still a majority with this node, and a log may need it as a replica.
+func (b *Recorder) recordersOfDisk(others []string) []string {
+	down := slices.DeleteFunc(slices.Clone(others), func(name string) bool { return !b.peers.Get(name).Down })
+	if len(down) >= 2 && 2*len(down) == len(others) {
+		return slices.DeleteFunc(others, func(name string) bool { return name == down[0] })
+	}
+	return others
 }
 
 // predatesRestore reports whether this node's manifest says that a node had been admitted before the store was last restored.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -18,13 +17,11 @@ import (
 //
 // A live disk may also join the rehearsal itself, if its counts do not tell it from a disk that is just late for a real restore.
 // So any other disk that comes after a log has gone on keeps those of its copies that have batches which the chains lack.
-//
-// The list is written only from cluster version 2 on, at which every cluster that this build restores begins.
 
 // recordBrought keeps [Manifest.Brought] up to date. The node flushes its manifest before it deletes garbage, so this comes first.
 func (b *Recorder) recordBrought(t *loop.Task) {
 	brought := slices.Clone(b.manifest.Brought)
-	if restore := b.logs.Store.Restoration().ID; len(b.copiesAtStart) > 0 && restore != 0 && b.unseen(lineage.ID(restore)) && b.logs.Store.ClusterVersion() >= version.V2 {
+	if restore := b.logs.Store.Restoration().ID; len(b.copiesAtStart) > 0 && restore != 0 && b.unseen(lineage.ID(restore)) {
 		if !b.missedChosenHistory() {
 			b.copiesAtStart = b.beyondChains(t, b.copiesAtStart)
 		}

@@ -24,6 +24,8 @@ const endless = loglet.Offset(1 << 56)
 type assembly struct {
 	// stripes are the copies of each stripe, best first and one to a node. A replicated segment has one stripe.
 	stripes [][]foundCopy
+	// held is nil, or has what each stripe's holder adds to those. See holders.go.
+	held []heldCopy
 	// stored is set in their place for a protocol without members.
 	stored *stored
 }
@@ -38,7 +40,7 @@ func (s *traces) assemblies(length loglet.Offset, original loglet.Placement) []a
 		widths = []loglet.Offset{1, loglet.Offset(len(original.Children))}
 		spread loglet.Offset
 	)
-	for _, c := range s.copies {
+	for _, c := range slices.Concat(s.copies, s.rings) {
 		if max(c.Width, c.Index) > maxWidth {
 			continue
 		}
@@ -48,6 +50,9 @@ func (s *traces) assemblies(length loglet.Offset, original loglet.Placement) []a
 		}
 	}
 	for _, width := range slices.Compact(slices.Sorted(slices.Values(append(widths, spread)))) {
+		if width == 0 {
+			continue
+		}
 		a := assembly{stripes: make([][]foundCopy, width)}
 		for _, c := range s.copies {
 			if i, fits := c.stripe(width); fits {
@@ -57,7 +62,10 @@ func (s *traces) assemblies(length loglet.Offset, original loglet.Placement) []a
 		for i, copies := range a.stripes {
 			a.stripes[i] = rank(copies, a.below(i, length), original)
 		}
-		if slices.ContainsFunc(a.stripes, func(copies []foundCopy) bool { return len(copies) > 0 }) {
+		if a.tail(1) < length {
+			a.held = s.heldIn(width)
+		}
+		if slices.ContainsFunc(a.stripes, func(copies []foundCopy) bool { return len(copies) > 0 }) || s.description == nil && a.held != nil {
 			all = append(all, a)
 		}
 	}
@@ -131,8 +139,8 @@ func (a assembly) below(stripe int, n loglet.Offset) loglet.Offset {
 // firstGap returns the lowest offset of the segment at which a stripe stops, by some measure of where each does.
 func (a assembly) firstGap(stops func([]foundCopy) loglet.Offset) loglet.Offset {
 	gap := endless
-	for i, copies := range a.stripes {
-		gap = min(gap, stops(copies)*loglet.Offset(len(a.stripes))+loglet.Offset(i))
+	for i := range a.stripes {
+		gap = min(gap, stops(a.withRing(i))*loglet.Offset(len(a.stripes))+loglet.Offset(i))
 	}
 	return gap
 }
@@ -141,6 +149,8 @@ func (a assembly) firstGap(stops func([]foundCopy) loglet.Offset) loglet.Offset 
 func (a assembly) tail(copies int) loglet.Offset {
 	if a.stored != nil {
 		return a.stored.Tail
+	} else if copies > 1 {
+		a.held = nil // A ring forgets, so it is no part of a majority.
 	}
 	return a.firstGap(func(stripe []foundCopy) loglet.Offset { return reach(stripe, copies) })
 }
@@ -148,9 +158,11 @@ func (a assembly) tail(copies int) loglet.Offset {
 // extent is the offset after the last batch that any copy holds, even behind a hole.
 func (a assembly) extent() loglet.Offset {
 	extent := a.tail(1)
-	for i, copies := range a.stripes {
-		for _, c := range copies {
-			extent = max(extent, (c.Stored[len(c.Stored)-1].To-1)*loglet.Offset(len(a.stripes))+loglet.Offset(i)+1)
+	for i := range a.stripes {
+		for _, c := range a.withRing(i) {
+			if n := len(c.Stored); n > 0 {
+				extent = max(extent, (c.Stored[n-1].To-1)*loglet.Offset(len(a.stripes))+loglet.Offset(i)+1)
+			}
 		}
 	}
 	return extent
@@ -218,11 +230,8 @@ func (a assembly) resembles(p loglet.Placement) bool {
 
 // groups lists the members of each stripe of a placement, if it has members.
 func groups(p loglet.Placement) (all [][]loglet.Member) {
-	if len(p.Members) > 0 {
-		return [][]loglet.Member{p.Members}
-	}
-	for _, child := range p.Children {
-		all = append(all, child.Members)
+	for _, stripe := range leaves(p) {
+		all = append(all, stripe.Members)
 	}
 	return all
 }
@@ -237,7 +246,7 @@ func (e *evidence) place(a assembly, length loglet.Offset, replicas int, newID f
 	p, whole = loglet.Placement{Protocol: striped}, true
 	for i, copies := range a.stripes {
 		var (
-			child  = loglet.Placement{Protocol: replicated}
+			child  = loglet.Placement{Protocol: replicated, Holder: a.holderFor(i)}
 			former []loglet.Member
 			want   = replicas
 			needed = a.below(i, length)
@@ -284,7 +293,7 @@ func (e *evidence) place(a assembly, length loglet.Offset, replicas int, newID f
 // turn up with their copies, and then empty ones. Repair never adds to a group, so a short one would stay short.
 func (e *evidence) pad(members []loglet.Member, want int, former []loglet.Member, newID func() uint64) []loglet.Member {
 	add := func(m loglet.Member) {
-		if len(members) < want && !slices.ContainsFunc(members, func(other loglet.Member) bool { return other.Node == m.Node }) {
+		if len(members) < want && !slices.Contains(e.witnesses, m.Node) && !slices.ContainsFunc(members, func(other loglet.Member) bool { return other.Node == m.Node }) {
 			if m.Copy == 0 {
 				m.Copy = newID()
 			}

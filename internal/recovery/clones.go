@@ -25,19 +25,28 @@ func (e *evidence) namesakes() string {
 	if len(strangers) == 0 {
 		return ""
 	}
-	taken := map[string]uint64{}
+	taken := map[string][]*logEvidence{}
 	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
 		if l := e.logs[id]; len(l.records) > 0 && l.deletedAt == nil {
-			if other, ok := taken[l.name]; ok {
+			if i := slices.IndexFunc(taken[l.name], func(other *logEvidence) bool { return !l.madeWithout(other) && !other.madeWithout(l) }); i >= 0 {
 				return fmt.Sprintf("log %q has two histories: one log of that name is known to %s, and another to %s, and no disk has recorded the deletion of either. "+
 					"If you deleted one, leave out the nodes that still know it. Otherwise it was made again after the metadata store had gone back, "+
 					"and %s had joined that on new disks: move away those data directories. %s",
-					l.name, e.nodesThatKnow(other), e.nodesThatKnow(id), strings.Join(strangers, ", "), lineage.Again)
+					l.name, e.nodesThatKnow(taken[l.name][i].id), e.nodesThatKnow(id), strings.Join(strangers, ", "), lineage.Again)
 			}
-			taken[l.name] = id
+			taken[l.name] = append(taken[l.name], l)
 		}
 	}
 	return ""
+}
+
+// madeWithout reports whether a log was made in a restored store in which another has never gone on. That store did not lose the other
+// by going back, since it never had it: see missed.go. A record that names no rebuild is from the store in which its log was made.
+func (l *logEvidence) madeWithout(other *logEvidence) bool {
+	return slices.ContainsFunc(l.records, func(own LogRecord) bool {
+		return own.Store != 0 && len(own.Restores) == 0 &&
+			!slices.ContainsFunc(other.records, func(r LogRecord) bool { return r.Store == own.Store || slices.Contains(r.Restores, own.Store) })
+	})
 }
 
 func (e *evidence) nodesThatKnow(log uint64) string {
@@ -50,9 +59,6 @@ func (e *evidence) nodesThatKnow(log uint64) string {
 var rivalMethod = rpc.Method[rpc.Nothing, string]{Name: "rebuild.rival"}
 
 func (r *Rebuilder) serveRival(*loop.Task, string, *rpc.Nothing) (*string, error) {
-	if r.witness == nil {
-		return new(""), nil
-	}
 	return new(r.witness.Rival()), nil
 }
 

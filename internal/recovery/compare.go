@@ -32,7 +32,7 @@ func (r *Rebuilder) serveCompare(t *loop.Task, _ string, req *compareRequest) (*
 	if req.Incarnation != r.peers.Get(r.Name).Incarnation {
 		return nil, errors.New("the node has restarted")
 	}
-	for began := t.Now(); r.witness != nil && !r.witness.Compared(req.Nodes); t.Sleep(minPause) {
+	for began := t.Now(); !r.witness.Compared(req.Nodes); t.Sleep(minPause) {
 		if t.Since(began) > compareTimeout {
 			return nil, errors.New("its disk has not been compared with what the other nodes heard of it")
 		}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,13 +19,34 @@ const restPerLog = 4 * time.Microsecond
 
 // noteChain has a change to a chain saved at once, if no copy would show it.
 func (b *Recorder) noteChain(name string) {
-	switch was, now := b.recorded[name], b.logs.Store.Chain(name); {
+	was, now := b.recorded[name], b.logs.Store.Chain(name)
+	if now != nil && (was == nil || was.ID != now.ID) {
+		b.unsaved[name] = now.ID
+	} else if now == nil {
+		delete(b.unsaved, name)
+	}
+	switch {
 	case was == nil && now != nil && len(b.recorded) > fewLogs:
 		b.created = append(b.created, name)
 		b.wanted.Broadcast()
 	case urgent(was, now):
 		b.ask()
 	}
+}
+
+// AwaitCreated waits until this node has saved a manifest that names a new log, since a restore
+// disables a log that no node remembers. That save began with the log, so it has usually ended.
+// A disk that fails or hangs holds up nothing: the other nodes are saving theirs too.
+func (b *Recorder) AwaitCreated(t *loop.Task, name string) {
+	for end := t.Now().Add(announceTimeout); b.unsaved[name] != 0 && t.Now().Before(end); {
+		b.ended.WaitFor(t, end.Sub(t.Now()))
+	}
+}
+
+// noteSaved is called as each save ends.
+func (b *Recorder) noteSaved() {
+	maps.DeleteFunc(b.unsaved, func(name string, id uint64) bool { return b.recorded[name] != nil && b.recorded[name].ID == id })
+	b.ended.Broadcast()
 }
 
 // saveCreatedUntil saves the records of new logs until a time, or until a whole save is asked for.

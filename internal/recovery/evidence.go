@@ -28,6 +28,8 @@ type evidence struct {
 	// answered has the nodes that have listed their copies, and spares names those of them that take new ones.
 	answered map[string]*inventory
 	spares   []string
+	// witnesses names the witness nodes, which take no copy even to make up a number.
+	witnesses []string
 	// The roster is the nodes of the old cluster. Of those, the silent have not answered, and
 	// those in diskLost have answered from a disk that may lack what they had.
 	roster           []NodeRecord
@@ -85,6 +87,10 @@ type traces struct {
 	description *chain.Description
 	copies      []foundCopy
 	stored      []stored
+	// held is what the holders' rings have of each stripe, if the description names any holder.
+	held []heldCopy
+	// rings are the copies in any ring whose batches are the segment's. They count if there is no description.
+	rings []foundCopy
 	// remnants are the placements without members whose first batch is damaged.
 	remnants []loglet.Placement
 }
@@ -133,7 +139,7 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 	for _, name := range answering {
 		found := r.nodes[name].answer
 		e.answered[name], e.anyLog = found, append(e.anyLog, found.places...)
-		if n, _ := store.Node(name); n.State == metastore.Serving && !n.Joining {
+		if n, _ := store.Node(name); n.State == metastore.Serving && n.AdmittedWith(found.disk) && !n.Witness {
 			e.spares = append(e.spares, name)
 		}
 		for _, n := range found.manifest.Nodes {
@@ -147,7 +153,16 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 		e.addManifest(found.manifest)
 		e.addCopies(t, name, found.copies)
 	}
+	e.addRings()
+	for name, n := range roster {
+		if n.Witness {
+			e.witnesses = append(e.witnesses, name)
+		}
+	}
 	for _, n := range store.Nodes() {
+		if n.Witness {
+			e.witnesses = append(e.witnesses, n.Name)
+		}
 		// A node that has not joined is there by a backup's word, or an earlier round's. And
 		// while nobody who has answered remembers the old cluster, any other node may be of it.
 		if n.Swept == 0 || !e.remembers && e.answered[n.Name] == nil {
@@ -188,11 +203,13 @@ func (r *Rebuilder) gather(t *loop.Task) *evidence {
 func (e *evidence) replaced(name string) bool {
 	disk := e.answered[name].disk
 	for _, found := range e.answered {
+		if e.changedSince(name, found.manifest.node(name).Sightings) {
+			return true
+		}
 		if known := found.manifest.diskOf(name); known == 0 || known == disk {
 			continue
 		}
-		missed := func(restore uint64) bool { return !slices.Contains(found.manifest.served(), restore) }
-		if latest := e.answered[name].manifest.Logs; slices.ContainsFunc(latest, func(r LogRecord) bool { return r.Store != 0 && missed(r.Store) }) {
+		if slices.ContainsFunc(e.answered[name].manifest.Logs, func(r LogRecord) bool { return !found.manifest.follows(r.Store) }) {
 			continue // Its word is from before a restore in which this disk has served.
 		}
 		seconded := false

@@ -13,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/storage/ring"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -36,6 +37,11 @@ type account struct {
 	Disk uint64
 	// Places are where the node knows protocols without members to keep data.
 	Places []chain.Destination
+	// Ring is what the node has as a holder. RingFailed is set if that could not be read.
+	Ring       ring.Inventory
+	RingFailed bool `cbor:",omitempty"`
+	// Held says whose copies those in the ring are.
+	Held []copyReport `cbor:",omitempty"`
 	rpc.Payload
 }
 
@@ -79,6 +85,10 @@ type inventory struct {
 	manifest Manifest
 	places   []chain.Destination
 	copies   []copyReport
+	ring     ring.Inventory
+	held     []copyReport
+	// incomplete is set if a read failed for another reason than damage, so that it is worth asking again.
+	incomplete bool
 	// comparedWith names the nodes that have had their chance to refute the disk. See compare.go.
 	comparedWith []string
 }
@@ -93,6 +103,7 @@ func (r *Rebuilder) serveAccount(t *loop.Task, _ string, _ *rpc.Nothing) (*accou
 		}
 	}
 	a := &account{Disk: r.Recorder.disk, Payload: rpc.Payload{Blobs: [][]byte{r.manifest.encode()}}}
+	a.Ring, a.Held, a.RingFailed = r.listRing(t)
 	for _, protocol := range slices.Sorted(maps.Keys(r.logs.Protocols)) {
 		locations := []string{""} // One that cannot be listed is a place that never answers.
 		if lister, ok := r.logs.Protocols[protocol].(loglet.Lister); ok {
@@ -123,9 +134,15 @@ func (r *Rebuilder) serveCopies(t *loop.Task, _ string, req *pageRequest) (*page
 	})
 }
 
+// A copySource is where a node keeps copies: its store, or its ring.
+type copySource interface {
+	Inspect(id uint64, done func(disk.Contents, error))
+	Read(id uint64, from, to loglet.Offset, limit int, _ loglet.Priority, done func([][]byte, error))
+}
+
 // examine works out whose copy a file is from its first two batches that can be read. Their
 // offsets in the segment, beside their offsets in the file, show which stripe it is.
-func examine(t *loop.Task, copies *disk.Store, id uint64) copyReport {
+func examine(t *loop.Task, copies copySource, id uint64) copyReport {
 	report := copyReport{ID: id}
 	var inner, outer []loglet.Offset
 	for at := loglet.Offset(0); ; at++ {
@@ -165,7 +182,7 @@ func examine(t *loop.Task, copies *disk.Store, id uint64) copyReport {
 	return report
 }
 
-func readCopy(t *loop.Task, copies *disk.Store, id uint64, at loglet.Offset) (batch.Batch, error) {
+func readCopy(t *loop.Task, copies copySource, id uint64, at loglet.Offset) (batch.Batch, error) {
 	raw, err := loop.Await(t, func(done func([][]byte, error)) { copies.Read(id, at, at+1, 1, loglet.Priority{}, done) })
 	if err != nil {
 		return nil, err
@@ -179,7 +196,7 @@ func (r *Rebuilder) takeInventory(t *loop.Task, node string, incarnation uint64)
 	if err != nil {
 		return nil, err
 	}
-	found := &inventory{disk: a.Disk, places: a.Places}
+	found := &inventory{disk: a.Disk, places: a.Places, ring: a.Ring, held: a.Held}
 	if found.manifest, err = ReadManifest(slices.Concat(a.Blobs...)); err != nil {
 		return nil, err
 	}
@@ -196,6 +213,7 @@ func (r *Rebuilder) takeInventory(t *loop.Task, node string, incarnation uint64)
 			after = p.Copies[len(p.Copies)-1].ID
 		}
 	}
+	found.incomplete = a.RingFailed || slices.ContainsFunc(found.copies, func(c copyReport) bool { return c.Failed })
 	return found, nil
 }
 
@@ -308,9 +326,7 @@ func inspect(t *loop.Task, store loglet.Store, p loglet.Placement) (stored, erro
 		archived.Log = found.description.Log
 		found.Placement = archived.At(p.ID, p.Location)
 	}
-	if owned, ok := store.(interface {
-		Foreign(*loop.Task, loglet.Placement) (bool, error)
-	}); ok && err == nil {
+	if owned, ok := store.(lineage.Archive); ok && err == nil {
 		found.foreign, err = owned.Foreign(t, found.Placement)
 	}
 	found.exact = failure == nil && err == nil

@@ -51,6 +51,8 @@ type Manifest struct {
 	Deletions []Deletion  `json:"deletions,omitempty"`
 	// Served has the earlier values of [LogRecord.Store], also those of deleted logs.
 	Served []uint64 `json:"served,omitempty"`
+	// Line is the history of the store from which Nodes last took their disks, and its ancestors.
+	Line []string `json:"line,omitempty"`
 	// Lone has the segments with one replica that have been announced, until Logs has got as far. See lone.go.
 	Lone []LoneSegment `json:"lone,omitempty"`
 	// Brought are the IDs of the copies that the disk had when it joined a history whose parent it had missed. See ancestor.go.
@@ -89,6 +91,11 @@ func (m Manifest) served() []uint64 {
 	return ids
 }
 
+// follows reports whether the manifest is from the time of a restore, or later. Zero stands for a cluster's first store.
+func (m Manifest) follows(restore uint64) bool {
+	return restore == 0 || slices.Contains(m.served(), restore) || slices.Contains(m.Line, lineage.ID(restore))
+}
+
 // unrecordedEpoch returns the highest epoch in which a restore may have chosen a begin without recording that.
 func (m Manifest) unrecordedEpoch() uint64 {
 	if m.ChoosingEpoch == m.Epoch {
@@ -98,11 +105,13 @@ func (m Manifest) unrecordedEpoch() uint64 {
 }
 
 // diskOf returns a node's [NodeRecord.Disk], or zero.
-func (m Manifest) diskOf(name string) uint64 {
+func (m Manifest) diskOf(name string) uint64 { return m.node(name).Disk }
+
+func (m Manifest) node(name string) NodeRecord {
 	if i := slices.IndexFunc(m.Nodes, func(n NodeRecord) bool { return n.Name == name }); i >= 0 {
-		return m.Nodes[i].Disk
+		return m.Nodes[i]
 	}
-	return 0
+	return NodeRecord{}
 }
 
 // A NodeRecord names another node.
@@ -114,8 +123,12 @@ type NodeRecord struct {
 	Since uint64 `json:"since,omitempty"`
 	// Disk is the node's. See [evidence.replaced].
 	Disk uint64 `json:"disk,omitempty"`
+	// Sightings has at most one for each store. See sighting.go.
+	Sightings []Sighting `json:"sightings,omitempty"`
 	// Joining is set until the node has been seen admitted. Until then the others may not have recorded it.
 	Joining bool `json:"joining,omitempty"`
+	// Witness is set for a witness node, so that a restore puts nothing there before it has joined.
+	Witness bool `json:"witness,omitempty"`
 }
 
 // A LogRecord is a log as a node last saw it.

@@ -19,7 +19,7 @@ import (
 // in the roster, because a node takes no copy until a majority's manifests name it (admit.go). One of the two is not M, and has answered
 // from a disk that is vouched for, and that has every file which its record names. It has not deleted that batch,
 // because a segment goes only after a later one has committed, or with its log, whose deletion two nodes have recorded.
-// A batch that committed without witnesses may be gone from a disk that is vouched for, but it was on three machines: M and one older disk leave one.
+// A batch that committed without witnesses may be gone from a disk that is vouched for, but no segment's first batch commits so.
 // So some node would have shown the batch, and there is no such segment. A log with one replica has two manifests in the place of two copies (lone.go).
 //
 // The log is then as the lost store had it, with L open, and an ordinary seal and handover end L. Unlike a rebuild that
@@ -112,12 +112,12 @@ func (r *Rebuilder) serveEpoch(t *loop.Task, _ string, req *epochRequest) (*epoc
 	if req.Incarnation != r.peers.Get(r.Name).Incarnation {
 		return nil, errors.New("the node has restarted")
 	}
-	if r.witness != nil && !r.witness.Intact(req.Roster) && !r.witness.ProvenUpToRestore() {
+	if !r.witness.Intact(req.Roster) && !r.witness.ProvenUpToRestore() {
 		return &epochReply{Unvouched: true}, nil
 	}
 	r.manifest.EarlierEpoch = r.manifest.unrecordedEpoch()
 	r.manifest.Epoch = max(r.manifest.Epoch, req.Epoch)
-	r.manifest.ChoosingEpoch = r.manifest.Epoch
+	r.manifest.ChoosingEpoch, r.openedEpoch = r.manifest.Epoch, true
 	r.Flush(t)
 	return &epochReply{}, r.err
 }

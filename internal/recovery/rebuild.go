@@ -27,6 +27,7 @@
 //	relink.go                 the links that an accepted loss has changed since they were written
 //	salvage.go                which copies of a segment count, if some have fillers
 //	tail.go                   where its last segment ends, and whether the log may go on from there
+//	holders.go                how the fourth copies extend that segment
 //	missing.go, admit.go      why a log can go on without one machine
 //	choice.go                 how the next restore learns which begin such a log went on from
 //	unproven.go               what is intact, and would be given up with an accepted loss
@@ -58,6 +59,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/storage/ring"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -73,6 +75,8 @@ const (
 // A Rebuilder is one node's part in a restore. In a store that was never restored it only answers questions.
 type Rebuilder struct {
 	*Recorder
+	// Ring is the node's, if it has one.
+	Ring *ring.Ring
 	// witness is nil for a node whose disk is taken on trust.
 	witness Witness
 
@@ -322,7 +326,7 @@ func (r *Rebuilder) askNodes(t *loop.Task) {
 			if s.answered { // The same incarnation has the same disk.
 				found.comparedWith = s.answer.comparedWith
 			}
-			s.stale = slices.ContainsFunc(found.copies, func(c copyReport) bool { return c.Failed })
+			s.stale = found.incomplete
 			return found, nil
 		})
 	}
@@ -351,7 +355,7 @@ func (r *Rebuilder) askPlaces(t *loop.Task, e *evidence) {
 func (r *Rebuilder) enrol(t *loop.Task, e *evidence) error {
 	var records []metastore.Node
 	for _, record := range e.roster {
-		records = append(records, metastore.Node{Name: record.Name, Address: record.Address, Joining: record.Joining})
+		records = append(records, metastore.Node{Name: record.Name, Address: record.Address, Joining: record.Joining, Witness: record.Witness})
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.retired)) {
 		records = append(records, metastore.Node{Name: name, State: metastore.Retired})
@@ -359,7 +363,7 @@ func (r *Rebuilder) enrol(t *loop.Task, e *evidence) error {
 	for _, record := range records {
 		edit := func(n *metastore.Node) error {
 			if n.Name == "" {
-				n.Name, n.Address, n.Joining = record.Name, record.Address, record.Joining
+				n.Name, n.Address, n.Joining, n.Witness = record.Name, record.Address, record.Joining, record.Witness
 			}
 			if n.Swept == 0 && record.State == metastore.Retired {
 				n.State, n.Metadata, n.EtcdMember = metastore.Retired, false, false

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -131,6 +132,10 @@ func (s *scenario) Compared([]string) bool { return !s.unheard }
 
 func (s *scenario) ProvenUpToRestore() bool { return false }
 
+func (s *scenario) RequireVersion(*loop.Task, version.Version) error { return nil }
+
+func (s *scenario) RequiredVersion() version.Version { return 0 }
+
 func (s *scenario) Rival() string { return "" }
 
 func (s *scenario) Intact([]string) bool { return !s.unheard }
@@ -185,10 +190,9 @@ func (s *scenario) restore() {
 	require.NoError(s.t, err)
 	manifest, err := json.Marshal(s.manifest)
 	require.NoError(s.t, err)
-	s.engine = engine.New(engine.Config{
+	s.engine = engine.New(s, engine.Config{
 		Self: metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: kv, Disk: copies,
 		Limits: dedup.DefaultLimits, Manifest: recovery.File{Found: manifest}, Logger: slog.New(slog.DiscardHandler),
-		Witness: s,
 		Protocols: func(*engine.Engine) virtuallog.Protocols {
 			return virtuallog.Protocols{api.ArchiveProtocol: &s.archive}
 		},

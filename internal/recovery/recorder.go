@@ -71,12 +71,17 @@ type Recorder struct {
 	saved    []byte
 	// checkedDisk is set once this run has held [Manifest.Disk] against the chains.
 	checkedDisk bool
+	// openedEpoch is set once this run has let a restore go on without one machine.
+	openedEpoch bool
 	// recorded are the chains that the manifest was made from, by name.
 	recorded map[string]*chain.Chain
 	cursors  mirroredCursors
 	// encodedLogs has the encoding of each of the manifest's logs, or nil until it is saved. Created names the logs that it lacks: see created.go.
 	encodedLogs [][]byte
 	created     []string
+	// unsaved has the ID of each new log, by name, until a save of its record has ended.
+	unsaved map[string]uint64
+	ended   loop.Signal
 	// recording is the round that the callers of [Recorder.Record] wait for, and nextRecording the one after it.
 	recording, nextRecording *recording
 	recordingTook            time.Duration // the last round
@@ -99,7 +104,7 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, c
 	if b.manifest, err = ReadManifest(file.Found); err != nil {
 		logger.Warn("this node's recovery manifest is damaged, and is being made again", "error", err)
 	}
-	b.encodedLogs = make([][]byte, len(b.manifest.Logs))
+	b.encodedLogs, b.unsaved = make([][]byte, len(b.manifest.Logs)), map[string]uint64{}
 	b.copies, b.copiesAtStart = copies, copies.Copies()
 	copies.Keep(b.manifest.Brought)
 	logs.Store.AccessTokens.Learn(b.manifest.Revoked)
@@ -206,6 +211,7 @@ func (b *Recorder) settled() bool {
 }
 
 func (b *Recorder) save(t *loop.Task) {
+	defer b.noteSaved()
 	if b.file.Save == nil {
 		return
 	}
@@ -238,17 +244,23 @@ func (b *Recorder) recordNodes(t *loop.Task) {
 	if b.file.OnDisk != nil {
 		b.file.OnDisk(b.manifest.Disk)
 	}
-	nodes := slices.Clone(b.manifest.Nodes)
+	nodes, mayTakeCopies := slices.Clone(b.manifest.Nodes), b.disksMayTakeCopies()
 	for _, n := range store.Nodes() {
 		i, found := slices.BinarySearchFunc(nodes, n.Name, func(record NodeRecord, name string) int { return cmp.Compare(record.Name, name) })
 		if !found {
 			nodes = slices.Insert(nodes, i, NodeRecord{Name: n.Name, Since: store.Restoration().ID, Joining: true})
 		}
-		nodes[i].Address, nodes[i].Joining = n.Address, nodes[i].Joining && n.Joining
+		nodes[i].Address, nodes[i].Joining, nodes[i].Witness = n.Address, nodes[i].Joining && n.Joining, n.Witness
 		// Until the restore has heard this node, its record may be all that shows that the other's disk was replaced.
 		if store.AccountedFor(n.Name) && store.AccountedFor(b.Name) {
 			nodes[i].Disk = n.Disk
 		}
+		if n.Swept != 0 && mayTakeCopies {
+			nodes[i].Sightings = b.withSighting(nodes[i].Sightings, n)
+		}
+	}
+	if restoration := store.Restoration(); restoration.ID != 0 && store.AccountedFor(b.Name) {
+		b.manifest.Line = lineage.Union(restoration.Descent.Line(), []string{lineage.ID(restoration.ID)})
 	}
 	b.manifest.Complete = b.manifest.Complete || store.Inventoried() == nil
 	if !store.Restoring() || store.Restoration().Settled {

@@ -96,11 +96,15 @@ func (s *traces) salvages() (all []int) {
 // It is left out if it is of the first placement, or if a whole replica makes it needless.
 func (s *traces) after(n int, length loglet.Offset, original loglet.Placement) *traces {
 	needless := slices.ContainsFunc(s.copies, func(c foundCopy) bool { return c.Salvages == n && c.Width == 1 && c.whole(length) })
-	return &traces{
+	kept := &traces{
 		description: s.description,
 		copies: slices.DeleteFunc(slices.Clone(s.copies), func(c foundCopy) bool {
 			return c.Salvages != n && (len(c.Description) > 0 || needless || original.Has(loglet.Member{Copy: c.ID}))
 		}),
 		stored: slices.DeleteFunc(slices.Clone(s.stored), func(p stored) bool { return p.description.Salvages != n }),
 	}
+	if n == 0 {
+		kept.held, kept.rings = s.held, s.rings
+	}
+	return kept
 }

@@ -119,7 +119,9 @@ func (w *walk) endLast(last *chain.Segment) {
 	if w.reopening {
 		committed = 0
 	}
-	if a.tail(1) < end.Offset || !w.e.moved(found, original) && !w.e.sound(original, committed) {
+	// A seal makes its own count of the fourth copies, and can take an operator's word.
+	sound := w.e.sound(original, committed) && (w.reopening || w.e.soundWithoutWitnesses(original, a)) && !a.lacksHeldCommit()
+	if a.tail(1) < end.Offset || !w.e.moved(found, original) && !sound {
 		w.leaveUnresolved("too few copies of its last segment were found")
 	}
 	archived := a.stored != nil && a.stored.Protocol == api.ArchiveProtocol
@@ -166,7 +168,7 @@ func (w *walk) endInRemnant(last *chain.Segment) bool {
 	var latest *chain.Segment
 	for _, s := range w.traced() {
 		found := w.e.segment(s.ID)
-		damaged := len(found.remnants) > 0 || slices.ContainsFunc(found.copies, func(c foundCopy) bool { return c.Damaged })
+		damaged := len(found.remnants)+len(found.rings) > 0 || slices.ContainsFunc(found.copies, func(c foundCopy) bool { return c.Damaged })
 		if found.description == nil && damaged && (compareNumbers(s, last) > 0 || last.Unplaced()) && (latest == nil || compareNumbers(s, latest) > 0) {
 			latest = s
 		}
@@ -191,8 +193,11 @@ func (w *walk) endInStandIn(latest, last *chain.Segment) bool {
 	}
 	w.segments, w.reopening, w.recovery.Missing = []*chain.Segment{gap}, false, &gap.Start
 	w.prependBefore(before, whole)
-	w.leaveUnresolved("the first batch of its last segment is damaged")
+	if found := w.e.segment(gap.ID); len(found.copies)+len(found.remnants) > 0 {
+		w.leaveUnresolved("the first batch of its last segment is damaged")
+	}
 	w.ruleOutSuccessor()
+	w.leaveUnresolved("too few copies of its last segment were found") // Only a ring has any.
 	return true
 }
 
@@ -264,23 +269,28 @@ func (e *evidence) moved(s *traces, original loglet.Placement) bool {
 // majority must also have its file. Otherwise that may have gone because it was never used, or with a segment that was sealed as empty.
 func (e *evidence) sound(p loglet.Placement, committed loglet.Offset) bool {
 	for stripe, members := range groups(p) {
-		present, unharmed := 0, 0
-		for _, m := range members {
-			if node := e.answered[m.Node]; node != nil && node.disk == m.Disk {
-				c := node.find(m.Copy)
-				if c != nil {
-					present++
-				}
-				if c == nil || !c.Damaged {
-					unharmed++
-				}
-			}
-		}
+		present, unharmed := e.count(members)
 		if unharmed <= len(members)/2 || loglet.Offset(stripe) < committed && present <= len(members)/2 {
 			return false
 		}
 	}
 	return true
+}
+
+// count returns how many of some members have their file, and how many are not known to have lost anything.
+func (e *evidence) count(members []loglet.Member) (present, unharmed int) {
+	for _, m := range members {
+		if node := e.answered[m.Node]; node != nil && node.disk == m.Disk {
+			c := node.find(m.Copy)
+			if c != nil {
+				present++
+			}
+			if c == nil || !c.Damaged {
+				unharmed++
+			}
+		}
+	}
+	return present, unharmed
 }
 
 // committed returns the highest boundary of a segment that is known to have been in the chain.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
@@ -13,9 +12,9 @@ import (
 // cancellation, before the client is told. To bring back a cancelled trim would destroy entries, and to drop one only keeps them.
 // So a restore takes a held trim from the latest manifest, never from a backup, and only if it cannot have missed a cancellation.
 
-// heldTrimOf returns a chain's [LogRecord.HeldTrim]. Below cluster version 3 some node may acknowledge a cancellation that no manifest has.
+// heldTrimOf returns a chain's [LogRecord.HeldTrim].
 func (b *Recorder) heldTrimOf(c *chain.Chain) batch.Position {
-	if c.TrimAsked <= c.Trim || b.logs.Store.ClusterVersion() < version.V3 {
+	if c.TrimAsked <= c.Trim {
 		return 0
 	}
 	return c.TrimAsked

@@ -511,8 +511,9 @@ func (w *walk) prependBefore(before *chain.Segment, whole bool) {
 }
 
 // standIn returns one for such a stretch, and the segment before it as [walk.sealed] does, if there is one.
-// That has lost its successor, so it is trusted only up to its commit point.
+// That has lost its successor, so it is trusted only up to its commit point, or to where an accepted loss has cut it.
 func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool) {
+	was, kept := w.cutBefore(link)
 	var earlier []*chain.Segment
 	for _, s := range w.described {
 		earlier = append(earlier, &s.description.Segment)
@@ -521,7 +522,8 @@ func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool)
 		earlier = slices.AppendSeq(earlier, w.known.Segments.All())
 	}
 	earlier = slices.DeleteFunc(earlier, func(s *chain.Segment) bool {
-		return s.Number >= link.Number || s.Start > link.End.Position || s.Empty() || s.Unplaced()
+		return s.Number >= link.Number || s.Start > link.End.Position || s.Empty() || s.Unplaced() ||
+			w.emptied(s) || was != nil && s.Start < was.Start || kept != nil && s.Number <= kept.Number
 	})
 	slices.SortStableFunc(earlier, func(a, b *chain.Segment) int { return compareBools(later(b, a), later(a, b)) })
 
@@ -532,8 +534,15 @@ func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool)
 				before, whole = w.sealed(chain.Link{Number: s.Number, ID: s.ID, End: end})
 				gap.Start, gap.StartTime, before.Restored = end.Position, end.Time, &end
 			}
-			break
+			return gap, before, whole
 		}
+	}
+	if was != nil && was.Start > w.head.Trim {
+		gap.Start, gap.StartTime = was.Start, was.StartTime
+	}
+	if kept != nil && kept.End.Position > w.head.Trim {
+		before, whole = w.sealed(chain.Link{Number: kept.Number, ID: kept.ID, End: *kept.End})
+		before.Restored = new(*kept.End)
 	}
 	return gap, before, whole
 }
@@ -541,7 +550,7 @@ func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool)
 // findRemnant gives a stand-in the copies of its segment that have lost the description, if there are any.
 func (w *walk) findRemnant(gap *chain.Segment) {
 	found := w.e.segment(gap.ID)
-	undescribed := &traces{copies: slices.DeleteFunc(slices.Clone(found.copies), func(c foundCopy) bool { return c.Salvages > 0 })}
+	undescribed := &traces{rings: found.rings, copies: slices.DeleteFunc(slices.Clone(found.copies), func(c foundCopy) bool { return c.Salvages > 0 })}
 	a, ok := best(undescribed.assemblies(gap.End.Offset, loglet.Placement{}), gap.End.Offset, w.head.Layout.Replicas, loglet.Placement{}, loglet.Placement{})
 	switch {
 	case len(found.remnants) > 0:

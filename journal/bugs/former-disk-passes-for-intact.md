@@ -1,6 +1,6 @@
 # A disk that had been replaced is put back, and a restore takes it for intact
 
-Found by a model tracing a seed, a loss. **Partly fixed.**
+Found by a model tracing a seed, a loss. **Fixed.** That holds from cluster version 4 on.
 
 - **How it showed.** In seed 60000001127 a node came to a restore with a disk that it had given up two disks earlier, and the restore counted no machine as missing.
   Nothing was lost there, but a scenario then lost an acknowledged entry. The last segment had batches only on that node's later disk and on an absent node.
@@ -12,17 +12,22 @@ Found by a model tracing a seed, a loss. **Partly fixed.**
 - **A bug of the fix.** In story 18 of `test/restores`, a disk from before the last restore made two intact nodes count as lost. The word of a node no longer counts against a disk that has served in a restore which that node missed.
 - **Test.** `TestARestoreDoesNotTakeAFormerDiskForTheOneThatReplacedIt`, in `test/sim`, has a case for each half. `TestARestoreCountsADiskThatHadBeenReplacedAsLost` is in `test/e2e`.
 - **Cost.** A node whose disk was replaced while another node of the restore was down counts as missing, if no third node that has kept its disk takes part.
-- **What is left.** A second model forced three cases on five nodes, and each loses the last segment, although [the guarantees](../../docs/guarantees.md#restores) say that the log waits.
-  Each needs the store lost, a former disk put back, another node absent, and a last segment that no answering disk names. `TestARestoreDoesNotTakeAFormerDiskForIntactWhenManifestsLag` is marked.
-  - No answering node has saved its manifest in the later disk's life. That disk does not wait for this before it takes copies, as a new node does.
-  - Just one answering node has not, and the others have recorded no later segment than the former disk has. The one that lags seconds the former disk, since nothing says which disk came first.
+- **What that left.** A second model forced three cases on five nodes, and each lost the last segment.
+  Each needs the store lost, a former disk put back, another node absent, and a last segment that no answering disk names.
+  - No answering node has saved its manifest in the later disk's life. That disk did not wait for this before it took copies, as a new node does.
+  - Just one answering node has not, and the others have recorded no later segment than the former disk has. The one that lags seconded the former disk, since nothing said which disk came first.
   - The former disk has rejoined, and the store is lost before that disk has saved a manifest.
 
-  By reading, there is a fourth. A node's word is dropped if it missed a restore in which the former disk served, even if it joined after a later restore.
-- **A fix that was tried.** The store counted each node's changes of disk, the manifests recorded that count, and a new disk took no copies until a majority had recorded it.
-  That closed the three cases, and passed the simulator's restore scenarios and 500 seeds with restores. It was left out, since it changes how every emptied node rejoins, and had run neither on real processes nor beside 0.2.1.
-- **An unfinished fix.** Count each node's changes of disk in the store and the manifests, take a disk for replaced if any manifest has a higher count from the same store, and let a new disk take no copies until a majority has recorded it.
-  A trial closed the second and third cases, refused the first one's swap, and passed the restore scenarios and 500 seeds with restores. It changes how every emptied node rejoins, 0.2.1 would drop its field, and the other tests had not run.
+  Reading found a fourth. A node's word was dropped if it had missed a restore in which the former disk served, even if it joined after a later restore.
+- **The second fix.** The store counts each node's changes of disk, and the manifests record that count and the store that made it. A disk is replaced if any manifest has a higher count than its own, or any count from a store that it never saw.
+  A node that changes its disk joins again: it takes no copies until a majority has recorded the count, so some node of the restore has it. For the fourth case, a manifest names the ancestors of its store.
+  0.2.1 would drop the count when it rewrote a node's record, so counting begins with cluster version 4.
+  A fifth case survived that: the later disk joined a restored store as the node's first there, so nothing was counted or recorded. So the manifests keep a count and a disk for each store, from the moment that a log may go on in it.
+  To record them from the restore's start would have made two nodes that were first tried with blank disks count as lost for good.
+  The tests are `TestARestoreDoesNotTakeADiskForIntactThatWasReplacedInAnEarlierRestore`, `TestARestoreDoesNotTakeAFormerDiskForIntactWhenManifestsLag`, `TestALaterDiskTakesNoCopiesUntilAMajorityHasRecordedIt` and `TestAWordFromALaterStoreCountsAgainstAFormerDisk`.
+- **What a third model found.** A new disk answers its peers before it has written to the store, so nothing marked it as joining. With that write held up it took a segment, and a restore with the former disk lost it. Placement and repair now compare the reported disk with the recorded one.
+  On three nodes, a disk from before a restore needed only one other node's record, even after another disk had served. And an emptied node among five was never admitted beside two dead ones. A node that changes disks now needs a majority of the others, or half of them if the rest are down, and two at the least.
+  The tests are `TestALaterDiskTakesNoCopiesUntilTheStoreKnowsOfIt`, `TestADiskThatReturnsToARestoredStoreIsRecordedByBothOtherNodes` and `TestAnEmptiedNodeTakesCopiesBesideTwoDeadOnes`.
 - **What held.** In the simulator, on three to five nodes, the rule cost nothing after disks were replaced long ago, with a backup from before that, or in a second restore.
   With a node down during the replacement it cost nothing either, but for the case under "Cost". That was reached on four nodes, with two disks replaced and one node absent.
 - **The auditor.** To pass this seed it now pardons idle counts, as a moved directory does. That made it miss a planted bug, in which a run never ceases to be idle. So the simulator also checks that no idle count follows a write.

@@ -11,5 +11,8 @@ Found by a tester of the fixes, a false refusal. **Partly fixed.** Nothing is lo
 - **The same kind.** It stops likewise if every disk that recorded the deletion was replaced while that node was down. The manifests are then just those that a store which had gone back would leave.
   `TestALogWhoseDeletionWasOnlyOnReplacedDisksIsNoSecondHistory`, in `internal/recovery`, is marked too.
 - **Second fix.** The message stated that the store had gone back, and told the operator to move away the disks with the true log. It now names the nodes that know each log, and says what to do in either case.
+- **Third fix.** In the simulator's seed 245, only a node that missed the restore knew the latest log of a name. The restored cluster deleted that name and made it again, and the node returned beside a replaced disk.
+  A log whose record names no rebuild was made in that record's store. If that is a restored store in which the other log has never gone on, no store has gone back.
+  The test is `TestALogThatWasMadeInARestoreWhichItsNamesakeMissedIsNoSecondHistory`, in `internal/recovery`. The proof is gone once a further restore has rebuilt the new log, and then it still asks.
 - **Why it must ask.** In both marked tests, two runs leave the same manifests. In one, b is down while the log is deleted and made again, and the other disks are replaced. In the other, b is down, the store is put back to before the log was made,
   new disks join it, and a program makes the log again. The first log is unwanted in one run, and holds confirmed entries in the other. Only a record of the deletion tells them apart. None can be had for deletions that are past. To keep more than 16 was not tried.

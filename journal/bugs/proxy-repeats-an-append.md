@@ -15,4 +15,4 @@ Found by a model that searched the appends for the cause of [the repeated trim](
 - **Fix.** A stream begins with a request that has no batches. The node answers by itself with a random ID, and the next request names that. A copy of the stream has another ID, and ends before any batch.
   A node of 0.2.1 would not answer, so a writer binds its streams only if its tail check says that the cluster is at version 4.
 - **Tests.** `resend/repeated-divided` and `resend/repeated-forgotten` in the conformance suite.
-- **Cost.** One round trip to the node for each new stream, which has not been measured. The Go client spares its direct streams that: each is a connection of its own, which no proxy repeats.
+- **Cost.** One round trip to the node for each new stream, which has not been measured. Batches that are sent again [do not wait for it](../idle-question.md#the-round-trip-of-bind). The Go client spares its direct streams that: each is a connection of its own, which no proxy repeats.

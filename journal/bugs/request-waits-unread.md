@@ -8,6 +8,7 @@ REC9, a broken promise. **Partly fixed.**
   And a node admits no more of a slow log than one and a half of its gateway's windows, which are [bounded in time](overload-collapse.md). It used to admit 6 MiB, which took 6 s more on slow links and could no longer be refused.
 - **Second fix.** The clients sent a refused request again, with all that their writer had gathered, and it queued from the back. So a caller could wait for as long as the overload lasted.
   Now writers [take turns](../taking-turns.md), and keep their places. `overload_test.go`, in `internal/flow/credit`, has the tests.
+  Since then a writer with tokens is [not refused at all](../waiting.md) while its log advances, and so needs no place kept.
 - **Still open.** The recorder's `overload` still reports G20 in two runs of four, with waits of 11 and 12 s in place of 50. A round of turns takes about 4 s there, and a swap to another node [costs seconds](../rolls-under-overload.md) besides.
   Clients of `110b5a70` keep their places, but send their whole backlogs. So did the Rust client, which now takes turns: `a_light_writer_takes_turns_at_a_crowded_node`.
   Three later runs, on four cores, had longest waits of under 10, 10.3 and 11.3 s. There was no time to trace them, or to give each gateway a share by its number of writers.

@@ -117,6 +117,11 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Seen once, as the disk filled.** The late swap of `TestASwapOrMigrationThatWasGivenUpUndoesNoLaterOne` got `UNKNOWN`, where the test expects `STALE`.
 - **Seen once, in seed 50000003722 with `-restores 1`.** The only disk with an uncommitted begin was wiped during a restore, and the log stayed read-only. The seed now takes another course, and four scenarios did not reproduce it.
 - **Seen in eight runs of nine, with no control.** A new cluster whose initial members run both 0.2.0 and this release is not founded. An upgrade is not affected.
+- **Seen once, beside the rest of CI.** In `quorum`'s `TestConformance`, two of five replicas lost their connections in a burst that takes 1 s alone and had taken 9. The test now has the first call on its cores. That starvation broke the connections is an inference.
+- **Seen four times within 40 s, with over 500 threads waiting for 32 cores.** `verify`, under swap storms and flickering links, found no service for 11 to 14 s. It was not repeated on a quiet machine.
+- **Seen twice more on swamped machines.** `TestEveryKindOfFaultHasATurn` found no service for 11 to 23 s, with 300 threads waiting. Under the race detector on three cores, `TestAClusterKeepsItsPromisesThroughFaults` found none for 10.9 s, and its nodes said that they could not keep up. Its load had gained shards and compression, and it now gets more cores. The first [also fails on six cores](slow-settling.md), where a member of the `etcd` protocol starts too slowly.
+- **Seen once.** Netty reported a leaked buffer in the Java client. It did not recur with every buffer tracked.
+- **Seeds 550000008210 and 550000010764.** In each, [a restore waits for an answer](seeds-of-0.3.0.md#on-the-final-build) that the simulated operator does not give. Nobody has judged whether the question was due.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, in story 18 of `test/restores`, on a busy machine.** It failed in its last restore, after a log had gone on, apparently in a wait of two minutes. Its message was not kept, and 14 later runs passed.
 - **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).

@@ -36,4 +36,4 @@ The baseline was already close. What came after it uses less CPU and has fewer l
 little slower to recover from a kill. Both slowed down after the first round, as the host grew busier: in the second, the virtual
 CPUs waited 8 s for the host during the baseline's three minutes and 31 s during the other's, against 1 to 2.4 s in the other rounds.
 
-[Performance](../../docs/performance.md) has the peers from the same benchmark session, and longer runs of a later commit.
+[Performance](../../docs/performance.md) has the peers from the same series of runs, and longer runs of a later commit.

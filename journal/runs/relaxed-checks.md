@@ -139,7 +139,7 @@ Two end-to-end tests then failed in a full run, and were changed to start their 
 
 | Test | Failure | Verdict |
 |---|---|---|
-| `TestAnOverloadedEtcdLogPushesBackAndThenDrains` | The backlog took 28 s, against 15. It took 19 to 23 s on the idle machine too, with or without this round's last changes: with the detector etcd commits 9 MB/s | Right: it bounded speed under the detector. The bound on time is in effect looser, the one on memory is not, and no test now runs an overload of `etcd` with the detector |
+| `TestAnOverloadedEtcdLogPushesBackAndThenDrains` | The backlog took 28 s, against 15. It took 19 to 23 s on the idle machine too, with or without the latest changes: with the detector etcd commits 9 MB/s | Right: it bounded speed under the detector. The bound on time is in effect looser, the one on memory is not, and no test now runs an overload of `etcd` with the detector |
 | `TestACursorStormHoldsUpNoHandover` | One of a thousand cursors had not moved in a minute, in one run of three on a busy machine | **Rejected, and put back.** New cursors took one commit each, and a caller that gave up joined the queue again at its end. They now [share commits](../cursors.md#a-group-commit-for-new-cursors) |
 
 ## Before the release

@@ -1,6 +1,6 @@
 # What changed in `110b5a70`
 
-These are that release's changes of behaviour from 0.1.0, as they stood then. [The changelog](../../CHANGELOG.md#110b5a70) has its upgrade steps.
+These are that release's changes of behaviour from 0.1.0, as they stood then. [The changelog](../releases/110b5a70.md) has its upgrade steps.
 
 ## Slower, or waiting where it used to guess
 

@@ -41,7 +41,7 @@ On two cores the whole of `.ci/run` passed in 56 minutes, shortly before `6732ec
 | `TestTheWritersOfAStuckLogStopNoOtherLog` | 6 of 6 failed, even alone: its 30 appends took 11 to 14 s | The detector checked every megabyte of the flood, in the process that timed the appends. Without it they took 0.7 s | The body of a request is built once, and the test runs alone. They took 1.4 to 3.9 s in 8 runs. Two copies at once still fail, and with nodes that have the detector too the test needs nearly all of its minute |
 | `TestHTTP`, of the documents | 1 of 31 failed, three at a time | The example waited for a retirement to be `done`, and then asked again. That answer includes a live check of the metadata store's voters, and one of them missed it | The example prints the answer that ended its wait |
 | `TestALogThatMayHaveBeenDeletedStaysDisabled` | 57 passed, three at a time | Not reproduced | |
-| `TestALogSwapsToStripesAndOutlivesItsNodes` | 98 passed, four at a time, ten of them on one core | Not reproduced | |
+| `TestALogSwapsToStripesAndOutlivesItsNodes` | With eight clusters on one core, 3 swaps of 160 left a node out, and one of them used only three | The test's mistake: each node left out was on probation, for a silence of 100 ms | The simulator checks the spread, over all five nodes |
 
 ## Fourteen that failed now and then
 

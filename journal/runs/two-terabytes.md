@@ -3,7 +3,7 @@
 - **Question.** Does `make large-log` meet its criteria at 2 TB? It had run at 10 GB. The full size needs 32 undisturbed cores for over an hour, so it took one separate machine.
 - **Answer.** Eight of ten are met, and every entry was right. Repair and the balancer both more than double the appends' p99.
 - **Method.** One run of 88 minutes, on 32 virtual cores with 64 GiB, with the rig's defaults. Those set `--repair-rate` to 384 MiB/s, three times the nodes' own.
-  The build had the parallel repair, but not yet dormant logs or the changes to the readers' shares. The segments were in memory, so the run [shows nothing about disks or links](../../docs/testing.md#a-log-of-2-tb).
+  The build had the parallel repair, but not yet dormant logs or the changes to the readers' shares. The segments were in memory, so the run [shows nothing about disks or links](../../test/README.md#a-log-of-2-tb).
 
 | Step | Took | Rate | Appends' p99 before; during, in ms | The worst |
 |---|--:|---|---|--:|

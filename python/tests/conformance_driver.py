@@ -38,11 +38,20 @@ class Driver:
         self.writer: Any = None
         self.former: Any = None
         self.reader: Any = None
+        self.chunk = switchyard.Chunk()
         self.sends: collections.deque[Any] = collections.deque()
+
+    async def fetch(self, impatient: bool) -> bool:
+        """Takes the read's next entry or chunk, and returns whether there was one."""
+        got = next(self.reader, None) if self.blocking else await step(self.reader, impatient)
+        if got is not None:
+            self.chunk = got if isinstance(got, switchyard.Chunk) else switchyard.Chunk([got])
+        return got is not None
 
     async def obey(self, verb: str, a: dict[str, str]) -> list[object] | None:
         """Returns the values of the answer, or None at the end of a read."""
         entries = [entry.encode() for entry in a.get("entries", "").split(",") if entry]
+        tags = [int(tag) for tag in a["tags"].split(",")] if "tags" in a else None
         conditions = numbers(a, expect_tail="expect_tail", fence="fence", generation="generation")
         writer = self.former if "former" in a else self.writer
         match verb:
@@ -63,7 +72,7 @@ class Driver:
                 self.writer = self.log.writer(a.get("name"), sequence, epoch=epoch, independent="independent" in a)
             case "send":
                 try:
-                    self.sends.append(await settled(writer.send(*entries, **conditions)))
+                    self.sends.append(await settled(writer.send(*entries, tags=tags or (), **conditions)))
                 except errors.Error as error:
                     self.sends.append(error)
             case "answer":
@@ -84,12 +93,29 @@ class Driver:
                 if self.reader:
                     await settled(self.reader.close() if self.blocking else self.reader.aclose())
                 bounds = numbers(a, start="from", stop="to", last="last", limit="limit", after_segment="after_segment")
-                self.reader = self.log.read(follow="follow" in a, **bounds)
+                read = self.log.read_chunks if tags else self.log.read  # Only chunks tell of progress.
+                self.reader, self.chunk = read(follow="follow" in a, tags=tags, **bounds), switchyard.Chunk()
+                self.chunk.next = -1
             case "next":
-                e = next(self.reader, None) if self.blocking else await step(self.reader, "impatient" in a)
-                if e is None:
-                    return None
-                return [e.position, e.data.decode(), e.fence, e.generation, e.batch.start, e.batch.stop, e.segment_id]
+                while not self.chunk:
+                    if not await self.fetch("impatient" in a):
+                        return None
+                e = self.chunk.pop(0)
+                return [
+                    e.position,
+                    e.data.decode(),
+                    e.fence,
+                    e.generation,
+                    e.batch.start,
+                    e.batch.stop,
+                    e.segment_id,
+                    e.tag,
+                ]
+            case "progress":
+                while not self.chunk and self.chunk.next < int(a["to"]):
+                    if not await self.fetch(impatient=False):
+                        return None
+                return ["entry"] if self.chunk else [self.chunk.next, self.chunk.segment_id]
             case "lead":
                 return list(await settled(self.log.lead(*entries)))
             case "bounds":

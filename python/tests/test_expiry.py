@@ -26,6 +26,8 @@ class Node(log_pb2_grpc.LogServicer):
         self, requests: AsyncIterator[log_pb2.AppendStreamRequest], context: object
     ) -> AsyncIterator[log_pb2.AppendStreamResponse]:
         async for request in requests:
+            if not request.batches:  # A slow machine may make the client probe.
+                continue
             self.first = self.first or request.writer.name
             assert [batch.sequence for batch in request.batches] == [0]
             if request.writer.name != self.first:
@@ -128,6 +130,8 @@ class ForgetfulNode(log_pb2_grpc.LogServicer):
     ) -> AsyncIterator[log_pb2.AppendStreamResponse]:
         writer = None
         async for request in requests:
+            if not request.batches:  # A slow machine may make the client probe.
+                continue
             writer = writer or request.writer
             self.had_epoch.append(writer.HasField("epoch"))
             yield log_pb2.AppendStreamResponse(outcomes=[log_pb2.Outcome(position=7)])

@@ -13,6 +13,7 @@ from virtual import DIALS, Cluster, Dials, run
 from switchyard import Layout, aio, errors
 from switchyard._call import retrying
 from switchyard._timeouts import (
+    BACKLOG_SHARE,
     CONNECT_TIMEOUT,
     FORGIVE_AFTER,
     GRACE,
@@ -24,6 +25,7 @@ from switchyard._timeouts import (
     STALL,
     now,
 )
+from switchyard._turn import HURRY_FACTOR, OVERDUE_ANSWER
 from switchyard.v1 import log_pb2
 
 MS = 0.001
@@ -435,6 +437,109 @@ def test_a_lost_nodes_clients_move_at_once_and_replace_their_spares_slowly() -> 
         assert sum(len(node.watches) for node in cluster.nodes[1:]) == FLEET
 
     run(9, scenario)
+
+
+async def lose_first_node(cluster: Cluster) -> list[tuple[aio.Log, Dials]]:
+    """Leaves part of a fleet without a spare, and returns once all their turns are open."""
+    members = await fleet(cluster)
+    cluster.nodes[0].freeze()
+    cluster.up = [node.endpoint for node in cluster.nodes[1:]]
+    cluster.declare_lost(cluster.nodes[0])
+    await append_in_pause(cluster, members, MS)
+    await asyncio.sleep(LINGER + SPREAD / BACKLOG_SHARE)
+    return members
+
+
+async def append_in_pause(cluster: Cluster, members: list[tuple[aio.Log, Dials]], pause: float) -> int:
+    """Returns how many connections were made meanwhile."""
+    before = cluster.accepted
+    for node in cluster.nodes[1:]:
+        node.freeze()
+        after(pause, node.awake.set)
+    await asyncio.gather(*(append(log) for log, _ in members))
+    return cluster.accepted - before
+
+
+@pytest.mark.parametrize("call", [append, tail])
+def test_clients_that_have_no_spare_yet_leave_a_second_lost_node_soon(call: Call) -> None:
+    async def scenario(cluster: Cluster) -> None:
+        members = await lose_first_node(cluster)
+        await asyncio.gather(*(call(log) for log, _ in members))  # A dial to the frozen node would hold up the spare's.
+        cluster.nodes[1].freeze()
+        cluster.up.remove(cluster.nodes[1].endpoint)
+        cluster.declare_lost(cluster.nodes[1])
+        with takes(0, OVERDUE_ANSWER + SPREAD / HURRY_FACTOR):
+            await asyncio.gather(*(call(log) for log, _ in members))
+
+    run(5, scenario)
+
+
+def test_a_client_whose_early_turn_fails_tries_one_more_node() -> None:
+    async def scenario(cluster: Cluster) -> None:
+        cluster.spread = 32
+        await append(log := cluster.dial())
+        await asyncio.sleep(LINGER + cluster.spread / BACKLOG_SHARE)
+        cluster.nodes[0].freeze()
+        cluster.declare_lost(cluster.nodes[0])
+        cluster.nodes[1].kill()
+        with takes(0, OVERDUE_ANSWER + cluster.spread / HURRY_FACTOR):
+            assert await append(log) == 2
+
+    run(3, scenario)
+
+
+def test_a_cluster_that_stays_slow_brings_no_turn_forward() -> None:
+    async def scenario(cluster: Cluster) -> None:
+        members, latency = await lose_first_node(cluster), SPREAD / 10
+        for pause in (latency / 5, latency / 2, latency, latency):
+            assert await append_in_pause(cluster, members, pause) <= FLEET / 15
+
+    run(9, scenario)
+
+
+def test_a_backlog_behind_nodes_that_respond_brings_no_turn_forward() -> None:
+    async def scenario(cluster: Cluster) -> None:
+        members = await lose_first_node(cluster)
+        before = cluster.accepted
+        for node in cluster.nodes:
+            node.answering.clear()
+            after(SPREAD / 10, node.answering.set)
+        await asyncio.gather(*(append(log) for log, _ in members))
+        assert cluster.accepted - before <= FLEET / 15
+
+    run(9, scenario)
+
+
+def test_after_an_outage_of_every_node_the_appends_go_before_any_spare() -> None:
+    async def scenario(cluster: Cluster) -> None:
+        members = await fleet(cluster, 50)
+        cluster.spread = 0  # The nodes come back without clients.
+        for node in cluster.nodes:
+            node.kill()
+            after(1, setattr, node, "dead", False)
+        with takes(1, 3):
+            await asyncio.gather(*(append(log) for log, _ in members))
+        before = cluster.accepted
+        await asyncio.sleep(SPREAD / 2)
+        assert cluster.accepted == before
+        await asyncio.sleep(10 * SPREAD)
+        assert sum(len(node.watches) for node in cluster.nodes) == len(members)
+
+    run(9, scenario)
+
+
+def test_a_large_fleet_does_not_give_up_a_slow_handshake_for_a_spare() -> None:
+    async def scenario(cluster: Cluster) -> None:
+        DIALS.set(dials := Dials())
+        cluster.spread = SPREAD
+        await append(cluster.dial())
+        cluster.reachable.clear()
+        before = dials.count
+        after(LINGER + SPREAD + CONNECT_TIMEOUT + MS, cluster.reachable.set)  # Its turn comes within the spread.
+        await asyncio.sleep(10 * SPREAD)
+        assert dials.count == before + 1
+
+    run(3, scenario)
 
 
 def test_attempts_at_a_dead_cluster_thin_out() -> None:

@@ -162,10 +162,23 @@ class Node:
 
     async def AppendStream(self, receive: Callable[[], Awaitable[Any]], pipe: _Pipe) -> None:
         self.streams += 1
-        while (request := await receive()) is not None:
-            await self._hold(pipe, log_pb2.AppendStreamResponse)
-            outcomes = [self.outcome] * len(log_pb2.AppendStreamRequest.FromString(request).batches)
-            await self.send(pipe, log_pb2.AppendStreamResponse(outcomes=outcomes, routing=self._routing()))
+        waiting: asyncio.Queue[int] = asyncio.Queue()
+
+        async def answer() -> None:
+            while True:
+                outcomes = [self.outcome] * await waiting.get()
+                await self._hold(pipe, log_pb2.AppendStreamResponse)
+                await self.send(pipe, log_pb2.AppendStreamResponse(outcomes=outcomes, routing=self._routing()))
+
+        self.cluster._tasks.append(answering := asyncio.ensure_future(answer()))
+        try:
+            while (request := await receive()) is not None:
+                if batches := len(log_pb2.AppendStreamRequest.FromString(request).batches):
+                    waiting.put_nowait(batches)
+                else:  # a probe
+                    await self.send(pipe, log_pb2.AppendStreamResponse(routing=self._routing()))
+        finally:
+            answering.cancel()
 
     async def Read(self, receive: Callable[[], Awaitable[Any]], pipe: _Pipe) -> None:
         """A follower gets the entry only from a node other than the first, which has an idle log."""

@@ -8,6 +8,8 @@ type benchmark struct {
 	needs       need
 	// cores, if set, is how many the nodes are confined to, all together. The load has the others.
 	cores int
+	// nodes, if set, is how many it has unless -nodes says otherwise.
+	nodes int
 	load  load
 	// These run before the load starts, under it, and after it has been checked.
 	before, phases, after []phase
@@ -73,6 +75,21 @@ var cases = []benchmark{
 		name: "overload", about: "60,000 clients offer twice what nodes on six cores can serve, for a minute",
 		cores: 6, load: load{rate: peak / 5, clients: many, readers: true, flags: uneven + " --buffer 64MiB"},
 		phases: []phase{calm("calm", 5*second), findBest("overload-best"), surge("overload", time.Minute)},
+	},
+	{name: "blackout", about: "under 60,000 clients at peak, every node is frozen for 5 s", load: manyAtPeak, phases: []phase{blackout("blackout", 5*second)}},
+	{name: "power-cut", about: "the same with every node killed, and started a second later", load: manyAtPeak, phases: []phase{powerCut("power-cut", second)}},
+	{
+		name: "herd", about: "60,000 impatient clients all append in the same instant of each second, through swaps and a death",
+		load:   load{rate: peak / 10, clients: many, readers: true},
+		phases: []phase{herd(), calm("calm", 8*second), swapsInHerd("swap", 4), faults("kill-sequencer", 1, freshSequencer, inHerd(killed))},
+	},
+	{
+		name: "more-clients", about: "130,000 clients at peak on 19 nodes, through swaps, a kill and a freeze",
+		load: load{rate: peak, clients: 130_000, readers: true, flags: uneven},
+		phases: []phase{
+			calm("calm", 10*second), swaps("swap", 3),
+			faults("kill-sequencer", 1, freshSequencer, killed), faults("freeze-sequencer", 1, freshSequencer, frozen),
+		},
 	},
 	{name: "cut", about: "all 60,000 connections are cut at once, 4 times", load: manyAtPeak, phases: []phase{cuts("cut", 4)}},
 

@@ -18,6 +18,7 @@ type segment struct {
 	Reason    string    `json:"reason"`
 	Sequencer string    `json:"sequencer"`
 	Nodes     []string  `json:"nodes"`
+	Holders   []string  `json:"holders"`
 	Pause     float64   `json:"pause_ms"`
 }
 
@@ -105,21 +106,21 @@ func (w *chainWatch) unplanned(from, to time.Time) (found []segment) {
 	return found
 }
 
-// unasked returns the reasons of those handovers that no fault explains either.
+// unasked returns those of them that no fault explains either.
 // A fault explains the end of a segment that had the failed node in it.
-func (w *chainWatch) unasked(from, to time.Time) (reasons []string) {
+func (w *chainWatch) unasked(from, to time.Time) (unexplained []segment) {
 	found := w.unplanned(from, to)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, s := range found {
 		ended, known := w.segments[s.Number-1]
 		explained := slices.ContainsFunc(w.outages, func(o outage) bool {
-			involved := !known || ended.Sequencer == o.node || slices.Contains(ended.Nodes, o.node)
+			involved := !known || ended.Sequencer == o.node || slices.Contains(ended.Nodes, o.node) || slices.Contains(ended.Holders, o.node)
 			return involved && s.Opened.After(o.from) && s.Opened.Before(o.to)
 		})
 		if !explained {
-			reasons = append(reasons, s.Reason)
+			unexplained = append(unexplained, s)
 		}
 	}
-	return reasons
+	return unexplained
 }

@@ -71,7 +71,7 @@ func startCluster(ctx context.Context, b benchmark) (_ *cluster, err error) {
 		}
 	}
 	// Each client has a connection and a spare.
-	count := cmp.Or(*nodes, min(max(2*b.load.clients/socketsPerNode+1, 5), 9))
+	count := cmp.Or(*nodes, b.nodes, min(max(2*b.load.clients/socketsPerNode+1, 5), 19))
 	if b.needs == nothing {
 		err = c.startDev(ctx, count)
 	} else {

@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -78,6 +79,8 @@ func (r *rig) addCoreTimes(before, after coreTimes, rate float64) {
 type nodeHeap struct {
 	at                          time.Time
 	bytes, objects, collections float64
+	// loop is the seconds for which its loop had worked. It is zero for 0.2.1, which does not say.
+	loop float64
 }
 
 // heaps asks every node that is running.
@@ -102,7 +105,7 @@ func (r *rig) heaps() []nodeHeap {
 				_, _ = fmt.Sscan(rest, &v)
 				return v
 			}
-			heaps[i] = nodeHeap{time.Now(), value("go_memstats_alloc_bytes_total"), value("go_memstats_mallocs_total"), value("go_gc_duration_seconds_count")}
+			heaps[i] = nodeHeap{time.Now(), value("go_memstats_alloc_bytes_total"), value("go_memstats_mallocs_total"), value("go_gc_duration_seconds_count"), value("switchyard_loop_seconds_total")}
 		})
 	}
 	return heaps
@@ -111,14 +114,19 @@ func (r *rig) heaps() []nodeHeap {
 func (r *rig) addAllocations(before, after []nodeHeap, slots bench.Timeline) {
 	rate := max(slots.Figures().AppendsPerSecond, 1)
 	var sum nodeHeap
+	loops := []float64{0, 0}
 	for i, b := range before {
 		if a := after[i]; !a.at.IsZero() && !b.at.IsZero() {
 			appends := rate * a.at.Sub(b.at).Seconds()
 			sum.bytes += (a.bytes - b.bytes) / appends
 			sum.objects += (a.objects - b.objects) / appends
 			sum.collections += a.collections - b.collections
+			loops = append(loops, (a.loop-b.loop)/a.at.Sub(b.at).Seconds())
 		}
 	}
+	slices.Sort(loops)
+	r.addIfAny("loop_pct", 100*loops[len(loops)-1])
+	r.addIfAny("next_loop_pct", 100*loops[len(loops)-2])
 	r.add("node_bytes", sum.bytes)
 	r.add("node_objects", sum.objects)
 	r.add("node_collections", sum.collections)

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/bench"
@@ -50,10 +49,13 @@ func repeat(name string, n int, rest time.Duration, do func(r *rig, i int) error
 
 // swaps moves the log n times, each to other nodes and another sequencer.
 func swaps(name string, n int) phase {
-	return repeat(name, n, restBeforeSwap, func(r *rig, i int) error {
-		at := func(j int) string { return r.nodes[(4*i+j)%len(r.nodes)].Name }
-		return r.swap(at(0), at(1), at(2))
-	})
+	return repeat(name, n, restBeforeSwap, (*rig).swapAway)
+}
+
+// swapAway makes the ith of those swaps.
+func (r *rig) swapAway(i int) error {
+	at := func(j int) string { return r.nodes[(4*i+j)%len(r.nodes)].Name }
+	return r.swap(at(0), at(1), at(2))
 }
 
 // swapsTo swaps n times, to each of the protocols in turn.
@@ -148,44 +150,4 @@ func (r *rig) fail(n *node, harm fault, calm baseline) error {
 	}
 	r.add("handovers", float64(len(handovers)))
 	return nil
-}
-
-// blackout freezes every node, under callers that give up after half a second and call again. It reports
-// the connections that clients opened, how long after its end the last had an answer, and how fast the backlog went.
-func blackout(name string, d time.Duration) phase {
-	return phase{name, func(r *rig) error {
-		signalAll := func(s syscall.Signal) (err error) {
-			for _, n := range r.nodes {
-				err = errors.Join(err, n.signal(s))
-			}
-			return err
-		}
-		calm, began := baseline(r.rest(restBeforeFault)), r.nextSlot()
-		r.report.mark(name)
-		r.fleet.tell("deadline", 0.5)
-		defer r.fleet.tell("deadline", 0)
-		err := signalAll(syscall.SIGSTOP)
-		r.sleep(d - bench.SlotLength/2)
-		ended := r.nextSlot()
-		if err := errors.Join(err, signalAll(syscall.SIGCONT)); err != nil {
-			return err
-		}
-		defer r.profile(3 * time.Second)()
-		answered, err := r.fleet.await(ended.Add(1), func(s bench.Slot) bool { return s.Silence < s.End().Sub(ended) })
-		drained := answered
-		if err == nil {
-			drained, err = r.fleet.awaitDrained(calm, answered)
-		}
-		r.sleep(2 * time.Second) // for attempts that were put off
-		r.add("dials_each", float64(r.fleet.between(began, time.Now()).Figures().Dials)/float64(r.fleet.clients))
-		r.add("all_answered_s", answered.Sub(ended).Seconds())
-		r.add("drained_s", drained.Sub(ended).Seconds())
-		// The drain is what follows the last client's first answer, unless that leaves too little to measure.
-		if drained.Sub(answered) < time.Second/2 {
-			answered = ended
-		}
-		r.add("drain_rate", r.fleet.between(answered, drained).Figures().AppendsPerSecond)
-		r.add("worst", worst(r.fleet.between(began, drained), latency))
-		return err
-	}}
 }

@@ -56,8 +56,14 @@ func (l load) processes() (each [][]string) {
 	count := max((l.clients+clientsPerProcess-1)/clientsPerProcess, 1)
 	for i := range count {
 		args := fmt.Sprintf("--log %s --rate %f --clients %d --token-each=%v", logName, l.rate/float64(count), (l.clients+i)/count, *secure)
+		if *tags > 0 {
+			args += fmt.Sprint(" --tags ", *tags, " --first-tag ", 1+i**tags)
+		}
 		if l.readers {
 			args += fmt.Sprint(" --readers ", (*readers+i)/count)
+		}
+		if *data != "" { // With a size, the entries are as large as random ones.
+			args += fmt.Sprintf(" --data %s --size %d", *data, entryBytes)
 		}
 		if count > 1 {
 			// One address has only so many ports, and the cursors keep the first process from trimming what the others have yet to check.

@@ -80,12 +80,10 @@ func (r *rig) replayPart(part, parts uint64) (float64, error) {
 // repair kills and retires a node that holds copies of the log "old", and is not the load's sequencer.
 func repair(name string) phase {
 	return phase{name, func(r *rig) error {
-		open, err := r.openSegment()
-		old, err2 := r.segments(r.ctx, "old")
-		if err := errors.Join(err, err2); err != nil {
+		holder, err := r.formerHolder("old")
+		if err != nil {
 			return err
 		}
-		holder := old[0].Nodes[slices.IndexFunc(old[0].Nodes, func(n string) bool { return n != open.Sequencer })]
 		began := time.Now()
 		r.report.mark(name)
 		defer func() { r.chain.note(outage{holder, began, time.Now()}) }()
@@ -95,6 +93,16 @@ func repair(name string) phase {
 			return err
 		})
 	}}
+}
+
+// formerHolder names a node that holds a log's first segment, and is not the load's sequencer.
+func (r *rig) formerHolder(log string) (string, error) {
+	open, err := r.openSegment()
+	old, err2 := r.segments(r.ctx, log)
+	if err := errors.Join(err, err2); err != nil {
+		return "", err
+	}
+	return old[0].Nodes[slices.IndexFunc(old[0].Nodes, func(n string) bool { return n != open.Sequencer })], nil
 }
 
 // lengthenChain fills tiny segments until the log has n.

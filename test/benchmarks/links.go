@@ -19,6 +19,7 @@ import (
 const (
 	nodeNetworks  = "10.231.0.0/16"
 	clientNetwork = "10.232.0.0/24"
+	clientAddress = "10.232.0.2"
 	// isolatedMark is set in the environment once this process has a namespace of its own.
 	isolatedMark = "SWITCHYARD_BENCHMARKS_ISOLATED"
 )

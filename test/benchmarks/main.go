@@ -34,16 +34,25 @@ var (
 	profiles = flag.String("profile", "", "a directory for profiles of CPU and allocations, of every node and load process, in the phases that have no events")
 	top      = flag.Int("top", 0, "with -profile, print so many of the costliest functions of the sequencer's node, a gateway and a load process")
 	stages   = flag.Bool("stages", false, "say at which stages of their way the appends wait")
-	nodes    = flag.Int("nodes", 0, "how many nodes to run (default five, or up to nine if the clients need them)")
+	nodes    = flag.Int("nodes", 0, "how many nodes to run (default five, or more if the clients need them)")
 	readers  = flag.Int("readers", 12, "how many readers follow the log, in the cases that have any")
+	tags     = flag.Int("tags", 0, "give each load process's entries so many tags of its own, and have its readers each read a share of them")
 	warmup   = flag.Duration("warmup", 10*time.Second, "how long a heavy load runs first; by default until trimming has begun, and files are reused")
 	loadArgs = flag.String("load-flags", "", "more flags for 'switchyard bench', such as '--grpc' or '--named --mixed'")
+	data     = flag.String("data", "", "a `file` whose lines fill the entries, in the place of random bytes")
+	compress = flag.String("compress", "", "the log's `codec`: zstd or none")
 	diskRig  = flag.String("diskrig", "bin/diskrig", "the build of tools/diskrig, for the cases with slow disks")
 	verbose  = flag.Bool("v", false, "print each second, each event and each handover")
 )
 
 func main() {
 	log.SetFlags(0)
+	if orders := os.Getenv(relayMark); orders != "" {
+		if err := serveRelay(orders); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	flag.Usage = usage
 	flag.Parse()
 	for _, name := range flag.Args() {

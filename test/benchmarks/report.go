@@ -71,6 +71,17 @@ func (r *report) add(name string, values []float64) {
 
 func (r *report) mark(what string) { r.Events = append(r.Events, event{time.Now(), what}) }
 
+// when says how long after the latest event, or else after the load's start, something happened.
+func (r *report) when(at time.Time) string {
+	last := event{r.Started, "the start"}
+	for _, e := range r.Events {
+		if e.At.Before(at) {
+			last = e
+		}
+	}
+	return fmt.Sprintf("%.1f s after %s", at.Sub(last.At).Seconds(), last.What)
+}
+
 func (r *report) plot(slots bench.Timeline) {
 	if len(slots) > 0 {
 		r.Started, r.Timeline = slots[0].Start, slots.Points()

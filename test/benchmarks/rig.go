@@ -77,6 +77,11 @@ func (r *rig) underLoad(l load, phases []phase) (err error) {
 	if r.fleet, err = r.startFleet(l); err != nil {
 		return err
 	}
+	stopDealing, err := r.dealCores()
+	if err != nil {
+		return err
+	}
+	defer stopDealing()
 	connected := time.Now()
 	r.chain = watchChain(r.ctx, r.cluster)
 	if heavy := l.rate == 0 || l.rate >= peak**size; heavy && !l.untrimmed {
@@ -101,8 +106,8 @@ func (r *rig) underLoad(l load, phases []phase) (err error) {
 	unasked := r.chain.unasked(connected, time.Now())
 	r.add("unasked", float64(len(unasked)))
 	r.report.end()
-	if len(unasked) > 0 {
-		fmt.Printf("  unasked: %.160s\n", strings.Join(slices.Compact(unasked), "; "))
+	for _, s := range unasked {
+		fmt.Printf("  unasked, %s: %s\n", r.report.when(s.Opened), s.Reason)
 	}
 	r.fleet, r.chain = nil, nil
 	return errors.Join(err, checkErr)
@@ -133,7 +138,11 @@ func (r *rig) ensureLog() error {
 	if r.command(r.ctx, nil, "tail", logName) == nil {
 		return nil
 	}
-	return r.command(r.ctx, nil, "log", "create", logName, "--protocol", r.protocol)
+	args := []string{"log", "create", logName, "--protocol", r.protocol}
+	if *compress != "" {
+		args = append(args, "--compress", *compress)
+	}
+	return r.command(r.ctx, nil, args...)
 }
 
 func (r *rig) add(name string, values ...float64) { r.report.add(name, values) }

@@ -71,5 +71,5 @@ func TestOnlyAFaultOfOneOfItsNodesExplainsASegmentsEnd(t *testing.T) {
 		4: {Number: 4, Opened: slotAt(30), Reason: "replica n1 dropped out", Nodes: []string{"n2", "n3", "n4"}},
 		5: {Number: 5, Opened: slotAt(40), Reason: "the segment was full"},
 	}}
-	require.Equal(t, []string{"sequencer n2 was lost", "replica n1 dropped out"}, w.unasked(slotAt(0), slotAt(50)))
+	require.Equal(t, []segment{w.segments[3], w.segments[4]}, w.unasked(slotAt(0), slotAt(50)))
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -56,7 +57,9 @@ type goClient struct {
 	writer      *client.Writer
 	former      *client.Writer
 	sends       []chan outcome
-	next        func() (client.Entry, error, bool)
+	next        func() (client.Chunk, error, bool)
+	chunk       client.Chunk
+	entries     []client.Entry // what is left of the chunk
 	stopReading func()
 }
 
@@ -82,8 +85,16 @@ func (a arguments) number(name string) uint64 {
 	return n
 }
 
+func (a arguments) tags() (tags []uint64) {
+	for tag := range strings.FieldsFuncSeq(a["tags"], func(r rune) bool { return r == ',' }) {
+		n, _ := strconv.ParseUint(tag, 10, 64)
+		tags = append(tags, n)
+	}
+	return tags
+}
+
 func (a arguments) batch() client.Batch {
-	b := client.Batch{Fence: a.number("fence"), Generation: a.number("generation")}
+	b := client.Batch{Tags: a.tags(), Fence: a.number("fence"), Generation: a.number("generation")}
 	if a["entries"] != "" {
 		b.Entries = toBytes(strings.Split(a["entries"], ","))
 	}
@@ -152,11 +163,17 @@ func (d *goClient) obey(ctx context.Context, verb string, a arguments) ([]any, e
 		d.read(ctx, a)
 		return nil, nil
 	case "next":
-		e, err, more := d.next()
-		if !more {
-			return nil, io.EOF
+		if err := d.readTo(math.MaxUint64); err != nil {
+			return nil, err
 		}
-		return []any{e.Position, string(e.Data), e.Fence, e.Generation, e.BatchStart, e.BatchEnd, e.SegmentID}, err
+		e := d.entries[0]
+		d.entries = d.entries[1:]
+		return []any{e.Position, string(e.Data), e.Fence, e.Generation, e.BatchStart, e.BatchEnd, e.SegmentID, e.Tag}, nil
+	case "progress":
+		if err := d.readTo(a.number("to")); err != nil || len(d.entries) > 0 {
+			return []any{"entry"}, err
+		}
+		return []any{d.chunk.Next(), d.chunk.SegmentID}, nil
 	case "lead":
 		term, err := d.log.Lead(ctx, []byte(a["entries"]))
 		return []any{term.Fence, term.Generation, term.Start}, err
@@ -197,8 +214,26 @@ func (d *goClient) read(ctx context.Context, a arguments) {
 			options = append(options, option(a.number(name)))
 		}
 	}
+	if tags := a.tags(); tags != nil {
+		options = append(options, client.WithTags(tags...))
+	}
 	d.stopReading()
-	d.next, d.stopReading = iter.Pull2(d.log.Read(ctx, options...))
+	d.chunk, d.entries = client.Chunk{}, nil
+	d.next, d.stopReading = iter.Pull2(d.log.ReadChunks(ctx, options...))
+}
+
+// readTo reads until there is an entry, or the read has reached a position.
+func (d *goClient) readTo(position uint64) error {
+	for len(d.entries) == 0 && d.chunk.Next() < position {
+		chunk, err, more := d.next()
+		if !more {
+			return io.EOF
+		} else if err != nil {
+			return err
+		}
+		d.chunk, d.entries = chunk, slices.Collect(chunk.All())
+	}
+	return nil
 }
 
 func (d *goClient) close() {

@@ -57,6 +57,10 @@ var mistakes = []mistake{
 	{name: "names-no-generation", caughtBy: []string{"fence/generations"}, option: onBatch(func(b *api.Batch) { b.Generation = nil })},
 	{name: "sends-no-fence", caughtBy: []string{"fence/deposed", "restore/accepted-loss"}, option: onBatch(func(b *api.Batch) { b.Fence, b.Generation = 0, nil })},
 	{name: "leads-with-the-next-fence", caughtBy: []string{"fence/lead"}, option: onBatch(func(b *api.Batch) { b.Fence = min(b.Fence, 8) })},
+	{
+		name: "drops-tags", caughtBy: []string{"tags/whole", "tags/quota"},
+		option: onBatch(func(b *api.Batch) { b.Tags, b.EntriesEach = nil, b.EntriesEach&^api.HasTags }),
+	},
 	{name: "resumes-without-the-limit", caughtBy: []string{"read/limit"}, option: onWire(func(r *api.ReadRequest) { r.To = nil })},
 	{
 		name: "resumes-by-the-name-alone", caughtBy: []string{"read/next-log"},

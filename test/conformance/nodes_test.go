@@ -50,11 +50,16 @@ func aReaderBeyondAForkIsTold(s *session) {
 	s.others("other", "later")
 	s.proxy.up()
 	s.do("next", "error FORKED")
-	s.do("read from=2 after_segment="+forgotten[len(forgotten)-1], "ok")
+	s.do("read from=2 after_segment="+forgotten[segmentWord], "ok")
 	s.do("next", "error FORKED")
-	s.do("read from=1 after_segment="+shared[len(shared)-1], "ok")
+	s.do("read from=1 after_segment="+shared[segmentWord], "ok")
 	s.reads(1, "other", "later")
+	s.do("read from=2 tags=7 after_segment="+forgotten[segmentWord], "ok")
+	s.do("next", "error FORKED")
 }
+
+// segmentWord is the place of the segment's ID in the answer to next.
+const segmentWord = 7
 
 // The log's only replica is lost while a leader and a plain writer are idle. Only the leader must stop.
 func anAcceptedLossIsNotHidden(s *session) {
@@ -77,6 +82,8 @@ func anAcceptedLossIsNotHidden(s *session) {
 	s.answered("error FENCED")
 	s.do("append entries=after", fmt.Sprint("ok ", loss.To))
 	s.do("read from=0", "ok")
+	s.do("next", fmt.Sprint("error LOST ", loss.To))
+	s.do("read from=0 tags=7", "ok")
 	s.do("next", fmt.Sprint("error LOST ", loss.To))
 	s.do(fmt.Sprint("read from=", loss.To), "ok")
 	s.reads(int(loss.To), "after")

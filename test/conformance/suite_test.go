@@ -70,8 +70,15 @@ var cases = []testCase{
 	{name: "read/resumes", run: aReadResumesWhereItWas},
 	{name: "read/limit", run: aResumedReadKeepsItsLimit},
 	{name: "read/next-log", run: aResumedReadKeepsToItsLog},
+	{name: "read/compressed", run: aCompressedLogReadsLikeAnyOther, layout: &api.Layout{Compress: api.CompressZstd}},
+	{name: "read/damaged-frame", run: aDamagedFrameIsNeverAnEntry, layout: &api.Layout{Compress: api.CompressZstd}, ownNodes: 3, inClear: true},
 	{name: "read/impatient", run: aReadOutlastsItsCallersTimeouts},
 	{name: "read/clean-end", run: aCleanEndIsNotTheEndOfARead, ownNodes: 3, inClear: true},
+	{name: "tags/whole", run: tagsAreKeptAndChosen},
+	{name: "tags/progress", run: aShardKnowsHowFarItHasGot},
+	{name: "tags/limit", run: aShardsLimitCountsItsOwnEntries},
+	{name: "tags/quota", run: aDividedBatchKeepsItsTags},
+	{name: "tags/old-cluster", run: anOldClusterRefusesTags, ownNodes: 3, nodeArgs: []string{"--initial-cluster-version", "3"}},
 	{name: "trim/reader", run: aReaderIsToldOfATrim},
 	{name: "trim/next-log", run: aRetriedTrimSparesTheNextLog},
 	{name: "trim/repeated", run: aTrimThatAProxyRepeatsIsMadeOnce, ownNodes: 3, inClear: true},
@@ -101,6 +108,7 @@ func TestClients(t *testing.T) {
 		{"python-asyncio-grpc", python("asyncio --only-grpc"), false},
 		{"rust", rust(), false},
 		{"rust-tls", rust(), true},
+		{"java-tls", java(), true},
 	}
 	if *otherDriver != "" {
 		subjects = []subject{{"driver", program(*otherDriver), false}, {"driver-tls", program(*otherDriver), true}}
@@ -108,7 +116,7 @@ func TestClients(t *testing.T) {
 	shared := map[bool]*localcluster.Cluster{false: startCluster(t, 3, false), true: startCluster(t, 3, true)}
 	for _, c := range append(slices.Clip(cases), raised) {
 		for _, subject := range subjects {
-			if c.name == raised.name && !strings.HasPrefix(subject.name, "python") {
+			if c.name == raised.name && !strings.HasPrefix(subject.name, "python") && !strings.HasPrefix(subject.name, "java") {
 				continue
 			}
 			t.Run(subject.name+"/"+c.name, func(t *testing.T) {
@@ -144,6 +152,8 @@ func python(arguments string) driver {
 }
 
 func rust() driver { return built("clients/rust/target/debug/conformance-driver", "") }
+
+func java() driver { return built("clients/java/target/conformance-driver", "") }
 
 // built is a driver whose executable 'make conformance' makes. As elsewhere, a missing tool skips the test, except in CI.
 func built(executable, arguments string) driver {

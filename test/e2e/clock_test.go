@@ -51,8 +51,9 @@ func TestOneWrongClockTrimsNothing(t *testing.T) {
 // etcd's leader notes its times by the machine's clock, which the flag does not move.
 func TestALeaderWhoseClockIsWrongRemovesAMemberThatStaysAway(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "2s", "--clock-error=-720h"}})
+	c := start(t, localcluster.Config{Nodes: 4, NodeArgs: []string{"--repair-after", "2s", "--clock-error=-720h"}}) // One of three voters goes only for a spare.
 	c.awaitAllHealthy(t)
+	require.Contains(t, metadataMembers(c.status(t)), "n3")
 	c.Node("n3").Kill()
 	await(t, "n3 is no longer a member", func() bool {
 		return slices.ContainsFunc(c.status(t).Nodes, func(n *api.NodeStatus) bool { return n.Name == "n3" && !n.MetadataMember })

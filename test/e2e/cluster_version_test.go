@@ -16,29 +16,23 @@ import (
 // confirmUpgrade raises the cluster version, which must not have risen by itself.
 func (c *cluster) confirmUpgrade(t *testing.T) {
 	t.Helper()
-	c.confirmUpgradeFrom(t, version.Version(*earlierVersion))
-}
-
-func (c *cluster) confirmUpgradeFrom(t *testing.T, earlier version.Version) {
-	t.Helper()
 	c.awaitAllHealthy(t)
-	require.EqualValues(t, earlier, must(c.client.Status(bounded(t)))(t).ClusterVersion)
+	require.EqualValues(t, version.Oldest, must(c.client.Status(bounded(t)))(t).ClusterVersion)
 	require.EqualValues(t, version.Newest, c.command(t).json("upgrade", "confirm", "--yes")["cluster_version"])
 }
 
-// opensToOlderBuilds reports whether a data directory has the only format that builds up to 110b5a70 take.
+// opensToOlderBuilds reports whether a data directory has a format that 0.2.1 takes.
 func opensToOlderBuilds(p *localcluster.Process) bool {
-	return fileHas(filepath.Join(p.Dir, "node.json"), `"format": 7,`)
+	return fileHas(filepath.Join(p.Dir, "node.json"), `"format": 9,`)
 }
 
 func TestTheClusterVersionRisesOnlyWhenConfirmedWithEveryNodeUp(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "1"}})
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "3"}})
 	run, absent := c.command(t), c.Node("n3")
 	c.awaitAllHealthy(t)
 	require.Contains(t, run.ok("status"), "switchyard upgrade confirm")
 	require.Contains(t, run.fails("upgrade", "confirm"), "--yes")
-	require.Contains(t, run.fails("quota", "set", "*", "--stored-bytes", "1GiB"), "needs cluster version 2")
 	absent.Kill()
 	require.Contains(t, run.fails("upgrade", "confirm", "--yes"), "n3")
 	c.restart(t, absent)
@@ -61,15 +55,9 @@ func TestTheClusterVersionRisesOnlyWhenConfirmedWithEveryNodeUp(t *testing.T) {
 	run.ok("upgrade", "confirm")
 }
 
-func TestTheSegmentsAloneShutRelease020OutOnceTheUpgradeIsConfirmed(t *testing.T) {
+func TestTheSegmentsAloneShutRelease020Out(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "2"}})
-	c.awaitAllHealthy(t)
-	for _, p := range c.Nodes() {
-		require.NoFileExists(t, filepath.Join(p.Dir, "segments", disk.WideMark))
-	}
-	c.confirmUpgradeFrom(t, version.V2)
-	for _, p := range c.Nodes() {
+	for _, p := range start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "3"}}).Nodes() {
 		require.FileExists(t, filepath.Join(p.Dir, "segments", disk.WideMark))
 	}
 }
@@ -85,7 +73,7 @@ func TestANewClusterShutsOlderBuildsOut(t *testing.T) {
 // n3 answers, but cannot write that it shuts older builds out. The others have done so by then.
 func TestAConfirmationThatIsCutShortSaysThatThereIsNoWayBack(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "1"}})
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "3"}})
 	run, n3 := command{t: t, endpoints: c.Endpoints()[:1]}, c.Node("n3")
 	c.awaitAllHealthy(t)
 	require.NoError(t, os.Rename(n3.Dir, n3.Dir+".away"))
@@ -103,25 +91,25 @@ func TestAConfirmationThatIsCutShortSaysThatThereIsNoWayBack(t *testing.T) {
 	c.confirmUpgrade(t)
 }
 
-// Those builds would delete the copies that are given up, or take a raise of the fence for a retry.
-func TestALossShutsBuildsOfVersion1OutThoughANodeIsDown(t *testing.T) {
+// Release 0.2.1 cannot read format 7, and a cluster may go back to it until the upgrade is confirmed.
+func TestAnArchiveGetsTheNewFormatOnlyOnceTheUpgradeIsConfirmed(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 4, NodeArgs: []string{"--initial-cluster-version", "1"}})
-	run := command{t: t, endpoints: c.Endpoints()[:1]}
-	c.awaitAllHealthy(t)
-	run.ok("log", "create", "orders", "--replicas", "1", "--nodes", "n4", "--yes")
-	must(c.client.Log("orders").Append(bounded(t), []byte("entry")))(t)
-	require.Contains(t, run.fails("log", "reset-fence", "orders", "--yes"), "needs cluster version 2")
-	run.ok("log", "accept-loss", "orders", "--from", "0", "--yes")
-	require.True(t, opensToOlderBuilds(c.Node("n1")), "nothing was lost")
-
-	c.Node("n4").Kill()
-	log := at(t, c.Node("n1")).Log("orders")
-	segments := must(log.Chain(bounded(t)))(t).Segments
-	await(t, "the loss is accepted", func() bool {
-		lost, err := log.AcceptLoss(bounded(t), segments[len(segments)-1].Number, 0)
-		return err == nil && lost.From < lost.To
-	})
-	require.EqualValues(t, version.V2, must(log.ClusterVersion(bounded(t)))(t))
-	require.False(t, opensToOlderBuilds(c.Node("n1")))
+	config := tolerantCluster(3)
+	config.NodeArgs = append(config.NodeArgs, "--initial-cluster-version", "3")
+	c := start(t, config)
+	archive := func(name string) (firstParts []string) {
+		dir := t.TempDir()
+		appendShipments(t, c.createLog(t, name, nil), nil)
+		c.command(t).finishes("archive", name, "--to", "file://"+dir, "--yes")
+		firstParts = must(filepath.Glob(dir + "/??/*.000000"))(t)
+		require.NotEmpty(t, firstParts)
+		return firstParts
+	}
+	for _, part := range archive("before") {
+		require.Contains(t, part, ".f6.")
+	}
+	c.confirmUpgrade(t)
+	for _, part := range archive("after") {
+		require.Contains(t, part, ".f7.")
+	}
 }

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,12 +15,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-// Without -upgrade-from, this build stands in for the earlier one, at cluster version 1.
-func TestARollingUpgradeChangesNoCommitRule(t *testing.T) {
+// Without -upgrade-from, this build stands in for the earlier one, at cluster version 3.
+func TestARollingUpgradeGivesLogsTheFourthCopyUnlessTheyChoseWitnesses(t *testing.T) {
 	t.Parallel()
 	config := localcluster.Config{Binary: *upgradeFrom, Nodes: 5}
 	if *upgradeFrom == "" {
-		config.NodeArgs = []string{"--initial-cluster-version", "1"}
+		config.NodeArgs = []string{"--initial-cluster-version", "3"}
 	}
 	c := start(t, config)
 	run := c.command(t).of(localtest.Binary(t))
@@ -30,6 +31,7 @@ func TestARollingUpgradeChangesNoCommitRule(t *testing.T) {
 	log := c.createLog(t, "orders", &api.Layout{SegmentBytes: 64 << 10})
 	load := startLoad(t, c.Endpoints(), "orders")
 	requireRule("orders", api.CommitWitnessed)
+	c.rollToPrevious(t, load.advance)
 	for _, p := range c.Nodes() {
 		p.Stop()
 		p.Command[0] = localtest.Binary(t)
@@ -38,8 +40,17 @@ func TestARollingUpgradeChangesNoCommitRule(t *testing.T) {
 		load.advance()
 	}
 	run.ok("log", "create", "early")
-	require.Contains(t, run.fails("swap", "orders", "--commit", "fast"), "upgrade confirm")
+	run.ok("log", "create", "kept")
+	run.ok("swap", "kept", "--commit", "witnessed")
+	requireRule("early", api.CommitWitnessed)
+	require.Contains(t, run.fails("upgrade", "confirm"), "(early, orders)")
+	require.NotContains(t, run.ok("log", "describe", "orders"), "fourth copy:")
 	c.confirmUpgrade(t)
+	deadline := bounded(t)
+	for !strings.Contains(run.ok("log", "describe", "orders"), "fourth copy:") {
+		require.NoError(t, deadline.Err(), "the log has got no holder")
+		load.advance()
+	}
 
 	run.ok("log", "create", "new")
 	run.ok("log", "create", "careful", "--commit", "witnessed")
@@ -52,14 +63,14 @@ func TestARollingUpgradeChangesNoCommitRule(t *testing.T) {
 	c.awaitAllHealthy(t)
 	swap(t, log, "striped")
 	for name, rule := range map[string]string{
-		"orders": api.CommitWitnessed, "early": api.CommitWitnessed, "careful": api.CommitWitnessed, "new": api.CommitWitnessed, "hasty": api.CommitFast,
+		"orders": api.CommitFast, "early": api.CommitFast, "kept": api.CommitWitnessed, "careful": api.CommitWitnessed, "new": api.CommitFast, "hasty": api.CommitFast,
 	} {
 		requireRule(name, rule)
 	}
 
-	run.ok("swap", "orders", "--commit", "fast")
+	run.ok("swap", "orders", "--commit", "witnessed")
 	load.advance()
-	requireRule("orders", api.CommitFast)
+	requireRule("orders", api.CommitWitnessed)
 	c.requireAgreement(t, "orders", load.finish())
 }
 

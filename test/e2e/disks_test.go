@@ -158,7 +158,7 @@ func TestAfterAPowerCutWithOneMachineLost(t *testing.T) {
 			rest := slices.DeleteFunc(c.Nodes(), func(p *localcluster.Process) bool { return p == lost })
 
 			for round := range 2 {
-				c.Kill()
+				c.cutPower()
 				for _, p := range rest {
 					require.NoError(t, p.Start())
 				}
@@ -294,6 +294,7 @@ func TestAnOperatorVouchesForANodeWhoseWitnessIsGone(t *testing.T) {
 	log := c.createLog(t, "orders", nil, "first")
 	c.Node("n3").Kill()
 	c.Node("n2").Kill()
+	c.Node("n2").LoseMemo()
 	require.NoError(t, c.Node("n2").Start())
 
 	awaitProblem(t, at(t, c.Node("n1")), "waits for word from n3")
@@ -327,7 +328,7 @@ func TestAPartOfADirectoryThatIsPutBackAloneDecidesNothing(t *testing.T) {
 			require.NoError(t, c.client.CreateLog(bounded(t), "more", nil))
 			outliveTheWindow()
 			outliveTheWindow() // A member's index takes one tick to be confirmed, and another to be recorded.
-			c.Kill()
+			c.cutPower()
 			require.NoError(t, rollBack())
 			require.NoError(t, errors.Join(n1.Start(), n3.Start()))
 			for _, p := range []*localcluster.Process{n1, n3} {

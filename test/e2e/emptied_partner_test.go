@@ -41,7 +41,7 @@ func TestAnOperatorsWordEndsTheWaitForAnEmptiedPartner(t *testing.T) {
 	eachRaftGroup(t, 3, func(t *testing.T, g raftGroup) {
 		g.write(t, g.Node("n1"))
 		g.awaitAnswers(t, g.Nodes()...)
-		g.Kill()
+		g.cutPower()
 		g.restartBesideEmptied(t)
 		vouchBesideEmptied(t, g.Node("n1"), g.Nodes()[1:]...)
 		g.awaitAnswers(t, g.Nodes()...)

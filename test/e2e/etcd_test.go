@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -94,7 +95,7 @@ func TestAMemberOfTheEtcdProtocolDoesNotVoteFromALesserDisk(t *testing.T) {
 				requireAppend(t, log, want[i], i)
 			}
 			outliveTheWindow()
-			c.Kill()
+			c.cutPower()
 			require.NoError(t, corrupt())
 			c.restart(t, slices.DeleteFunc(c.Nodes(), func(p *localcluster.Process) bool { return p == slow })...)
 
@@ -190,6 +191,20 @@ func TestTheEtcdProtocolHasMembersOnlyWhileItHasSegments(t *testing.T) {
 	swap(t, log, "etcd")
 	requireAppend(t, log, "on the next generation", len(want))
 	c.awaitAllHealthy(t)
+}
+
+func TestTheEtcdProtocolIsFirstUsedWhileOneOfThreeNodesIsFrozen(t *testing.T) {
+	t.Parallel()
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--repair-after", "1h"}})
+	c.createLog(t, "orders", nil, "before")
+	c.awaitHealthy(t)
+	frozen := c.Node("n3")
+	require.NoError(t, frozen.Signal(syscall.SIGSTOP))
+	log := at(t, c.Node("n1"), c.Node("n2")).Log("orders")
+	swap(t, log, "etcd")
+	requireAppend(t, log, "during", 1)
+	require.NoError(t, frozen.Signal(syscall.SIGCONT))
+	c.requireAgreement(t, "orders", []string{"before", "during"})
 }
 
 func TestALogLeavesAnEtcdClusterThatHasLostItsMajorityForGood(t *testing.T) {

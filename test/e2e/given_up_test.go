@@ -27,7 +27,11 @@ func TestEntriesThatReturnAfterAnAcceptedLossCanBeSavedUntilTheyArePurged(t *tes
 			// The metadata is elsewhere, so that it keeps its majority whichever nodes stop.
 			c := start(t, localcluster.Config{Nodes: nodes, Metadata: etcdtest.Start(t, etcd.Metadata).Endpoints(), NodeArgs: hasty.NodeArgs})
 			c.awaitAllHealthy(t)
-			log := c.createLog(t, "orders", &api.Layout{Protocol: protocol})
+			layout := &api.Layout{Protocol: protocol}
+			if protocol == "quorum" {
+				layout.Commit = api.CommitWitnessed // A holder would keep the entry that is to be lost.
+			}
+			log := c.createLog(t, "orders", layout)
 			var away []*localcluster.Process
 			if protocol == "etcd" {
 				c.awaitEtcdWhole(t)

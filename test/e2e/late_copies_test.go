@@ -71,9 +71,12 @@ func TestACopyOfARefusedCallDoesNothingOnceTheCallWouldSucceed(t *testing.T) {
 
 	t.Run("the confirmation of an upgrade", func(t *testing.T) {
 		late.method = api.Admin_ConfirmUpgrade_FullMethodName
-		_, err := caller.ConfirmUpgradeKeepingFast(bounded(t), []string{"later"}, client.Confirmed)
-		require.ErrorIs(t, err, client.ErrNoSuchLog)
-		c.createLog(t, "later", nil)
+		away := c.Node("n3")
+		away.Stop()
+		_, err := caller.ConfirmUpgrade(bounded(t), client.Confirmed)
+		require.ErrorContains(t, err, "n3")
+		c.restart(t, away)
+		c.awaitAllHealthy(t)
 		_, err = late.deliver(bounded(t))
 		requireError(t, api.Error_STALE, err)
 		require.EqualValues(t, 3, must(c.client.Status(bounded(t)))(t).ClusterVersion)

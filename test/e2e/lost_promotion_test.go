@@ -1,16 +1,18 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/logcopy"
 )
 
 // Every log here descends from one that has failed over and back, so its generation and its epochs are far beyond its positions.
@@ -54,7 +56,8 @@ func TestACopyThatLosesItsEndGoesBeyondEveryEarlierGenerationAndEpoch(t *testing
 
 func TestAPromotedLogIsNotCopiedToAClusterThatMayHaveOlderNodes(t *testing.T) {
 	t.Parallel()
-	east, west := start(t, small), start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "2"}})
+	west := start(t, localcluster.Config{Binary: previousBuild(t), Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "2"}})
+	east := start(t, small)
 	run, target := east.command(t), "--target-endpoints="+strings.Join(west.Endpoints(), ",")
 	east.createLog(t, "plain", nil, "first")
 	run.ok("log", "copy", "plain", "promoted")
@@ -62,9 +65,37 @@ func TestAPromotedLogIsNotCopiedToAClusterThatMayHaveOlderNodes(t *testing.T) {
 	run.ok("log", "copy", "plain", "plain", target)
 	require.Contains(t, run.fails("log", "copy", "promoted", "promoted", target), "upgrade confirm")
 	require.Zero(t, must(west.client.Log("promoted").Bounds(bounded(t)))(t).Copy.Report.Generation)
-	west.confirmUpgradeFrom(t, version.V2)
+	west.confirmWithPrevious(t)
 	run.eventually("log", "copy", "promoted", "promoted", target)
 	require.Equal(t, []string{"first"}, readAll(t, west.client.Log("promoted")))
+}
+
+// No older build is needed here, since the copier is only told that the target is at cluster version 2.
+func TestAPromotedLogIsNotCopiedToAClusterThatSaysItIsOlder(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	c.createLog(t, "plain", nil, "first")
+	c.command(t).ok("log", "copy", "plain", "promoted")
+	older := must(client.Dial(c.Endpoints(), client.WithDialOptions(grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			err := invoke(ctx, method, request, reply, conn, options...)
+			if identity, ok := reply.(*api.IdentifyResponse); ok {
+				identity.ClusterVersion = 2
+			}
+			return err
+		}))))(t)
+	defer older.Close()
+	copyTo := func(target *client.Client, name string) error {
+		copier := logcopy.Copier{Source: &logcopy.Log{Client: c.client, Name: name}, Target: &logcopy.Log{Client: target, Name: name + "-copy"}}
+		_, err := startCopying(t, &copier).wait()
+		return err
+	}
+
+	require.NoError(t, copyTo(older, "plain"))
+	require.ErrorContains(t, copyTo(older, "promoted"), "upgrade confirm")
+	require.Zero(t, must(c.client.Log("promoted-copy").Bounds(bounded(t)))(t).Copy.Report.Generation)
+	require.NoError(t, copyTo(c.client, "promoted"))
+	require.Equal(t, []string{"first"}, readAll(t, c.client.Log("promoted-copy")))
 }
 
 func TestALogThatIsRestoredAcrossAGapBeginsAGenerationAtItsOwnLoss(t *testing.T) {
@@ -75,7 +106,7 @@ func TestALogThatIsRestoredAcrossAGapBeginsAGenerationAtItsOwnLoss(t *testing.T)
 
 func restoreAcrossAGap(t *testing.T, promotedOn string) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 5, NodeArgs: []string{"--initial-cluster-version", "2"}})
+	c := start(t, localcluster.Config{Nodes: 5})
 	run, backup := c.command(t), "file://"+t.TempDir()
 	loseEnd := func(log, node string) {
 		c.Node(node).Kill()

@@ -115,11 +115,7 @@ func TestADeadInitialMemberIsReplacedUnderLoadWithNoOperator(t *testing.T) {
 
 	c.Node("n1").Kill()
 	require.NoError(t, c.Node("n1").Wipe())
-	await(t, "the dead member is removed", func() bool {
-		status, err := c.client.Status(bounded(t))
-		require.NoError(t, err)
-		return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == "n1" && !n.MetadataMember })
-	})
+	awaitProblem(t, c.client, "n1 needs replacing, as it stays away") // It keeps its vote until there is a spare.
 	successor := c.join(t, c.Node("n3"))
 	c.awaitMembers(t, "n2", "n3", successor.Name)
 	load.advance()

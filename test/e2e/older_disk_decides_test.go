@@ -80,6 +80,17 @@ func TestAnOlderDiskFromWhileOthersWereDownLosesNoEntry(t *testing.T) {
 			c.createLog(t, "orders", &api.Layout{Protocol: stage.protocol, Nodes: []string{"n1", "n2", "n3"}}, want...)
 			c.awaitAllHealthy(t)
 			outliveTheWindow()
+			// False failovers on a starved machine can move the log to both of the nodes that are about to go, which are then its majority.
+			await(t, "the log is on its first nodes", func() bool {
+				log, first := c.client.Log("orders"), []string{"n1", "n2", "n3"}
+				if stage.nodes == len(first) || slices.Equal(slices.Sorted(slices.Values(openSegment(t, log).Nodes)), first) {
+					return true
+				}
+				must(log.Swap(bounded(t), &api.Layout{Nodes: first}))(t)
+				c.awaitAllHealthy(t)
+				outliveTheWindow()
+				return false
+			})
 
 			for _, p := range pick(true, stage.down) {
 				p.Kill()

@@ -192,6 +192,7 @@ func TestAnOperatorsWordEndsTheWaitForTheNewestLog(t *testing.T) {
 		must(pb.NewKVClient(conn).Range(bounded(t), &pb.RangeRequest{Key: []byte(raftKey)}))(t)
 		for _, p := range others {
 			p.Kill()
+			p.LoseMemo()
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

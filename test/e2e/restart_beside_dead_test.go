@@ -20,13 +20,13 @@ func TestACommandThatGivesUpBesideADeadNodeNamesTheVouchThatItNeeds(t *testing.T
 	c := start(t, tolerantCluster(3))
 	c.awaitAllHealthy(t)
 	c.createLog(t, "orders", on(), "first")
-	c.Kill()
+	c.cutPower()
 	for _, p := range c.Nodes()[:2] {
 		require.NoError(t, p.Start())
 	}
 	awaitProblem(t, at(t, c.Node("n1")), "switchyard node vouch n1")
 	cmd := command{t: t, endpoints: c.Endpoints()[:1]}
-	require.Contains(t, cmd.fails("read", "orders", "--timeout", "15s"), "switchyard node vouch n1")
+	require.Contains(t, cmd.fails("read", "orders", "--timeout", "15s"), "switchyard node vouch --all")
 }
 
 // The restarted node is the sequencer, so that no segment can have been opened without the dead one.
@@ -40,6 +40,7 @@ func TestAMajorityThatWaitsForAVouchServesReadsByIDAndTellsOtherCallersWhy(t *te
 	id := must(at(t, survivor).Log("orders").Bounds(bounded(t)))(t).LogId
 	c.awaitAllHealthy(t)
 	restarted.Kill()
+	restarted.LoseMemo()
 	c.Node("n3").Kill()
 	require.NoError(t, restarted.Start())
 
@@ -50,7 +51,7 @@ func TestAMajorityThatWaitsForAVouchServesReadsByIDAndTellsOtherCallersWhy(t *te
 	}
 	require.Equal(t, []string{"first"}, got)
 
-	const remedy = "switchyard node vouch n1"
+	const remedy = "switchyard node vouch --all"
 	for _, p := range c.Nodes()[:2] {
 		log := at(t, p, c.Node("n3")).Log("orders")
 		await(t, "a tail check at "+p.Name+" names the remedy", func() bool {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
@@ -79,36 +82,48 @@ func TestASequencerDiesAsItsReplicaRestarts(t *testing.T) {
 	requireService(t, log, 1)
 }
 
-func TestARestartNeedsNoOperatorOnceThreeNodesHaveShrunk(t *testing.T) {
+// withMemos makes each start in a cluster a restart of the process, and no reboot.
+func withMemos(config localcluster.Config) localcluster.Config {
+	config.KeepMemos = true
+	return config
+}
+
+func TestBesideALongDeadNodeARestartNeedsNoOperatorAndARebootNeedsAVouch(t *testing.T) {
 	t.Parallel()
-	c := start(t, hasty)
+	c := start(t, withMemos(hasty))
 	c.awaitAllHealthy(t)
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n2"}}, "before")
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	n1.Kill()
-	await(t, "the store and the open segment do without n1", func() bool {
-		return !remembers(t, n2, "n1") && !remembers(t, n3, "n1") && openSegment(t, log).Reason == "replica n1 stayed away"
-	})
+	await(t, "the open segment does without n1", func() bool { return openSegment(t, log).Reason == "replica n1 stayed away" })
+	awaitProblem(t, c.client, "n1 needs replacing")
 	for i, p := range []*localcluster.Process{n2, n3} {
 		p.Kill()
 		c.restart(t, p)
 		requireService(t, log, 1+i)
 	}
-	awaitProblem(t, c.client, "2 vote, not 3")
+
+	n2.Kill()
+	n2.LoseMemo()
+	require.NoError(t, n2.Start())
+	require.Equal(t, []string{"n2"}, slices.Compact(c.vouchAsTold(t, "orders", n2, n3)))
+	requireService(t, log, 3)
+	require.True(t, remembers(t, n2, "n1") && remembers(t, n3, "n1"))
 
 	c.restart(t, n1)
 	c.awaitMembers(t, "n1", "n2", "n3")
-	c.requireAgreement(t, "orders", []string{"before", "after", "after"})
+	c.requireAgreement(t, "orders", []string{"before", "after", "after", "after"})
 }
 
-func TestACleanStopFirstDoesWithoutAMachineThatIsDead(t *testing.T) {
+func TestTwoOfThreeRestartTogetherBesideADeadMachine(t *testing.T) {
 	t.Parallel()
-	for _, sequencer := range []string{"n2", "n3"} {
-		t.Run("the sequencer is "+sequencer, func(t *testing.T) {
+	for name, layout := range map[string]*api.Layout{"the sequencer is n2": on("n2"), "the sequencer is n3": on("n3"), "on etcd": onEtcd} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := start(t, tolerantCluster(3))
+			c := start(t, withMemos(tolerantCluster(3)))
 			c.awaitAllHealthy(t)
-			log := c.createLog(t, "orders", &api.Layout{Nodes: []string{sequencer}}, "before")
+			log := c.createLog(t, "orders", layout, "before")
+			c.command(t).finishes("status", "--wait")
 			c.Node("n1").Kill()
 			awaitProblem(t, at(t, c.Node("n2")), "n1 has been down")
 			c.Node("n2").Stop()
@@ -119,23 +134,49 @@ func TestACleanStopFirstDoesWithoutAMachineThatIsDead(t *testing.T) {
 	}
 }
 
-// On a busy machine n2 is silent for a moment just as n1 is told to stop. If n1 took that for the loss of
-// the majority, it would leave n3 in its membership, and could not be vouched for after its restart.
-func TestACleanStopOutlastsAPauseOfTheOtherVoter(t *testing.T) {
+// On a busy machine n2 is silent for a moment just as n1 is told to stop. If n1 took that for the loss of the
+// majority, it would leave both dead nodes in their memberships, and could not be vouched for after a reboot.
+func TestACleanStopOutlastsAPauseOfAnotherVoter(t *testing.T) {
 	t.Parallel()
-	c := start(t, tolerantCluster(3))
-	c.awaitAllHealthy(t)
+	c := start(t, tolerantCluster(5))
+	c.command(t).finishes("status", "--wait")
 	n1, n2 := c.Node("n1"), c.Node("n2")
-	c.Node("n3").Kill()
-	awaitProblem(t, at(t, n1), "n3 has been down")
+	for _, dead := range c.Nodes()[3:] {
+		dead.Kill()
+	}
+	for _, dead := range c.Nodes()[3:] {
+		awaitProblem(t, at(t, n1), dead.Name+" has been down")
+	}
 	const pause = 400 * time.Millisecond
 	freeze(t, n2)
 	time.Sleep(pause)
 	defer time.AfterFunc(pause/2, func() { _ = n2.Signal(syscall.SIGCONT) }).Stop()
-	n1.Stop()
-	require.False(t, remembers(t, n1, "n3"))
+	require.NoError(t, n1.Signal(syscall.SIGTERM))
+	n1.Wait()
+	require.False(t, remembers(t, n1, "n4") && remembers(t, n1, "n5"))
 	c.restart(t, n1)
 	c.createLog(t, "orders", &api.Layout{Replicas: 1}, "first")
+}
+
+// shrinkToTwo kills n3 and removes its membership of the metadata store, as the leader does before a spare takes its place.
+func (c *cluster) shrinkToTwo(t *testing.T) {
+	t.Helper()
+	n1, n2 := c.Node("n1"), c.Node("n2")
+	c.Node("n3").Kill()
+	store := must(clientv3.New(clientv3.Config{Endpoints: []string{n1.Addresses()[4]}, Logger: zap.NewNop()}))(t)
+	defer store.Close()
+	await(t, "the store does without n3", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if list, err := store.MemberList(ctx); err == nil {
+			for _, member := range list.Members {
+				if member.Name == "n3" {
+					_, _ = store.MemberRemove(ctx, member.ID) // The next round shows whether it worked.
+				}
+			}
+		}
+		return !remembers(t, n1, "n3") && !remembers(t, n2, "n3")
+	})
 }
 
 // A count left behind at a clean stop would let n3, which heard it, vouch for that disk after it has run again with n2.
@@ -168,8 +209,7 @@ func TestADiskThatGoesBackToFewerMembersDecidesNothing(t *testing.T) {
 	t.Parallel()
 	cl := startCuttable(t, 3, "--repair-after", "1h")
 	a, b, c := cl.Node("n1"), cl.Node("n2"), cl.Node("n3")
-	c.Kill()
-	awaitProblem(t, at(t, a), "n3 has been down")
+	cl.shrinkToTwo(t)
 	a.Stop()
 	require.False(t, remembers(t, a, "n3"))
 	rollBack := must(a.Snapshot())(t)
@@ -197,11 +237,7 @@ func TestADiskThatGoesBackToFewerMembersDecidesNothing(t *testing.T) {
 func TestNoMemberIsPromotedBehindTheBackOfAWitness(t *testing.T) {
 	t.Parallel()
 	cl := startCuttable(t, 3, "--repair-after", "1h")
-	cl.Node("n3").Kill()
-	awaitProblem(t, at(t, cl.Node("n1")), "n3 has been down")
-	require.NoError(t, cl.Node("n1").Signal(syscall.SIGTERM)) // Stop would kill it, perhaps before n3 had been removed.
-	await(t, "n1 has stopped", func() bool { return !cl.Node("n1").Running() })
-	cl.revive(t, cl.Node("n1"))
+	cl.shrinkToTwo(t)
 	var leader string
 	await(t, "the two have a leader", func() bool { leader = cl.status(t).MetadataLeader; return leader != "" })
 

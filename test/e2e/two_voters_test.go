@@ -3,7 +3,7 @@
 package e2e
 
 // If the metadata store shrinks to two voters and one of those is lost, the nodes that come back cannot become members again.
-// So five voters never shrink below four. Three do shrink to two, so that one of them can restart while another is dead.
+// So five voters never shrink below four, and three stay three unless a spare replaces one.
 
 import (
 	"context"
@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/partition"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
@@ -45,9 +44,6 @@ func requireEntryWithinOutage(t *testing.T, want string, nodes ...*localcluster.
 // No process restarts, so no disk is in doubt. n3 is cut off for a while, and n1 dies before the cut ends.
 func TestTwoOfThreeServeThoughOneOfThemHadBeenCutOff(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "three-nodes-shrink-to-two") {
-		return
-	}
 	cl := startCuttable(t, 3, "--repair-after", "2s")
 	n1, n2, n3 := cl.Node("n1"), cl.Node("n2"), cl.Node("n3")
 	cl.createLog(t, "orders", &api.Layout{Nodes: []string{"n2", "n1", "n3"}}, "acknowledged")
@@ -61,27 +57,34 @@ func TestTwoOfThreeServeThoughOneOfThemHadBeenCutOff(t *testing.T) {
 	requireEntryWithinOutage(t, "acknowledged", n2, n3)
 }
 
-// n1 reboots, and meanwhile n3 is stopped to have its disk replaced. Two disks of three are intact, and all three nodes are then up.
+// n1 is down, and meanwhile n3 is stopped to have its disk replaced. Two disks of three are intact, and all three nodes are then up.
+// If n1 has rebooted, only the disk that is gone could have vouched for it.
 func TestThreeServeThoughOneWasDownWhileAnotherStoppedForANewDisk(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "three-nodes-shrink-to-two") {
-		return
-	}
-	c := start(t, localcluster.Config{Nodes: 3})
-	n1, n3 := c.Node("n1"), c.Node("n3")
-	c.createLog(t, "orders", nil, "acknowledged")
-	c.awaitAllHealthy(t)
+	for name, reboots := range map[string]bool{"a restart": false, "a reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, withMemos(localcluster.Config{Nodes: 3}))
+			n1, n3 := c.Node("n1"), c.Node("n3")
+			c.createLog(t, "orders", nil, "acknowledged")
+			c.awaitAllHealthy(t)
 
-	n1.Kill()
-	awaitProblem(t, at(t, n3), "node n1 has been down")
-	n3.Stop()
-	require.NoError(t, n3.Wipe())
-	require.NoError(t, n1.Start())
-	require.NoError(t, n3.Start())
-	ctx, cancel := context.WithTimeout(t.Context(), 2*maxOutage)
-	defer cancel()
-	require.NoError(t, c.client.CreateLog(ctx, "other", nil), "the metadata store does not serve")
-	requireEntryWithinOutage(t, "acknowledged", c.Nodes()...)
+			n1.Kill()
+			awaitProblem(t, at(t, n3), "node n1 has been down")
+			n3.Stop()
+			require.NoError(t, n3.Wipe())
+			n1.KeepsMemo = !reboots
+			require.NoError(t, n1.Start())
+			require.NoError(t, n3.Start())
+			if reboots {
+				require.Equal(t, []string{"n1"}, slices.Compact(c.vouchAsTold(t, "orders", c.Nodes()...)))
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 2*maxOutage)
+			defer cancel()
+			require.NoError(t, c.client.CreateLog(ctx, "other", nil), "the metadata store does not serve")
+			requireEntryWithinOutage(t, "acknowledged", c.Nodes()...)
+		})
+	}
 }
 
 // Three machines are away in turn, and return on their own disks. Four of the five are then up.

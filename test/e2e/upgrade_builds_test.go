@@ -48,6 +48,7 @@ func TestAColdUpgradeKeepsEverything(t *testing.T) {
 	s, replicas := storeEverything(t, c, c.command(t).of(old))
 	replicas.kill()
 	c.Kill()
+	c.passThroughPrevious(t)
 
 	c.install(current)
 	c.restart(t, c.Nodes()...)
@@ -123,7 +124,14 @@ func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
 		pipes = append(pipes, startPipe(run, "busy-"+protocol))
 	}
 
-	for round, binary := range []string{current, old, current} {
+	back := old
+	if earlierBuildIsTooOld() {
+		back = previousBuild(t)
+		finish := s.Database.startLoad(t, replicas)
+		c.rollToPrevious(t, func() { run.ok("swap", "busy-quorum", "--to", "quorum") })
+		finish()
+	}
+	for round, binary := range []string{current, back, current} {
 		finish := s.Database.startLoad(t, replicas)
 		for _, p := range c.Nodes() {
 			p.Stop()
@@ -131,7 +139,7 @@ func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
 			c.restart(t, p)
 			c.awaitAllHealthy(t)
 			run.ok("swap", "busy-quorum", "--to", "quorum")
-			if slices.ContainsFunc(c.Nodes(), func(p *localcluster.Process) bool { return p.Command[0] == old }) {
+			if slices.ContainsFunc(c.Nodes(), func(p *localcluster.Process) bool { return p.Command[0] == back }) {
 				require.Contains(t, c.command(t).fails("upgrade", "confirm", "--yes"), "older build")
 			}
 		}
@@ -145,8 +153,8 @@ func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
 		run.ok("swap", "archived", "--to", "quorum")
 		archiveBefore(c, c.command(t), s.Tails["archived"], "--yes")
 		backup := filepath.Join(c.Dir(), fmt.Sprint("backup", round))
-		run.ok("metadata", "backup", backup)
-		run.ok("metadata", "restore", backup, "--name", "n1", "--dir", t.TempDir())
+		run.of(back).ok("metadata", "backup", backup)
+		run.of(back).ok("metadata", "restore", backup, "--name", "n1", "--dir", t.TempDir())
 	}
 
 	finish := s.Database.startLoad(t, replicas)
@@ -172,6 +180,7 @@ func TestAnOlderBuildIsRefusedOnceTheUpgradeIsConfirmed(t *testing.T) {
 	run.of(old).with("first\n").ok("append", "orders")
 	c.Kill()
 	rollBack := must(p.Snapshot())(t)
+	c.passThroughPrevious(t)
 	c.install(current)
 	c.restart(t, c.Nodes()...)
 	c.confirmUpgrade(t)
@@ -183,6 +192,7 @@ func TestAnOlderBuildIsRefusedOnceTheUpgradeIsConfirmed(t *testing.T) {
 
 	// A copy of the disk from before the upgrade lets the older build start. Its peers refuse it.
 	require.NoError(t, rollBack())
+	rollBackAgain := must(p.Snapshot())(t)
 	require.NoError(t, p.Start())
 	for _, peer := range c.Nodes()[:4] {
 		await(t, peer.Name+" refuses the older build", func() bool { return fileHas(peer.Log, "refused a peer whose build is too old") })
@@ -193,6 +203,11 @@ func TestAnOlderBuildIsRefusedOnceTheUpgradeIsConfirmed(t *testing.T) {
 	}
 
 	p.Kill()
+	if earlierBuildIsTooOld() { // The previous release can no longer join either, so the node needs an empty directory.
+		require.NoError(t, rollBackAgain())
+		requireRefusedUntouched(t, p)
+		require.NoError(t, p.Wipe())
+	}
 	c.install(current)
 	c.restart(t, p)
 	c.awaitAllHealthy(t)
@@ -206,28 +221,17 @@ func TestAnOlderBuildIsRefusedByAnOwnEtcdsRecords(t *testing.T) {
 	old := earlierBuild(t)
 	c := start(t, localcluster.Config{Binary: old, Nodes: 3, Metadata: etcdtest.Start(t, etcd.Metadata).Endpoints()})
 	c.Kill()
+	c.passThroughPrevious(t)
 	c.install(localtest.Binary(t))
 	c.restart(t, c.Nodes()...)
 	c.confirmUpgrade(t)
 	c.Kill()
 	require.NoError(t, c.Node("n3").Wipe())
-	requireEnds(t, c.Node("n3"), old, `has format "5"`)
-}
-
-// The earlier build must be 0.1.0.
-func TestThisBuildDoesNotJoinTheFirstRelease(t *testing.T) {
-	t.Parallel()
-	c := start(t, localcluster.Config{Binary: earlierBuild(t), Nodes: 5})
-	run, p := c.command(t).of(earlierBuild(t)), c.Node("n5")
-	run.ok("log", "create", "orders")
-	run.with("first\n").ok("append", "orders")
-	p.Kill()
-	requireEnds(t, p, localtest.Binary(t), "cannot serve beside 0.1.0")
-	run.with("second\n").ok("append", "orders")
-	c.Kill()
-	c.install(localtest.Binary(t))
-	c.restart(t, c.Nodes()...)
-	c.requireAgreement(t, "orders", []string{"first", "second"})
+	why := `has format "5"`
+	if earlierBuildIsTooOld() { // It cannot read the records that 0.2.1 has left either, and may meet one of those first.
+		why = `has format "`
+	}
+	requireEnds(t, c.Node("n3"), old, why)
 }
 
 func TestARehearsalOfTheEarlierBuildSeesALiveClusterThatWasOnceRestored(t *testing.T) {
@@ -243,6 +247,7 @@ func TestARehearsalOfTheEarlierBuildSeesALiveClusterThatWasOnceRestored(t *testi
 	run.eventually("log", "confirm", "orders")
 	run.eventually("metadata", "backup", backup)
 	c.Kill()
+	c.passThroughPrevious(t)
 	c.install(localtest.Binary(t))
 	c.restart(t, c.Nodes()...)
 	run.of(localtest.Binary(t)).eventually("upgrade", "confirm", "--yes")

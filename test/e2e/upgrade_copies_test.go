@@ -1,12 +1,10 @@
 package e2e
 
 import (
-	"bytes"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/ulikunitz/xz"
 
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
@@ -15,10 +13,7 @@ import (
 // to position 3, and their copiers were stopped. The log then grew to 5, and their two cursors hold a trim to there.
 func TestTheBackupsAndCursorsOfAnEarlierReleaseGoOn(t *testing.T) {
 	t.Parallel()
-	dir := claimStoredDir(t)
-	packed := bytes.NewReader(must(os.ReadFile(storedBy("a9582569-copiers")))(t))
-	runTar(t, must(xz.NewReader(packed))(t), "-xf", "-", "-C", dir)
-	c := start(t, localcluster.Config{Dir: dir})
+	c := start(t, localcluster.Config{Dir: unpackStored(t, "a9582569-copiers")})
 	run, log, url := c.command(t), backedUp{c.client.Log("orders"), t, c}, "file://"+storedArchive
 	restored := func(name string) []string {
 		run.ok("log", "restore", name, "--from", url)

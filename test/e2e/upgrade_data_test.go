@@ -33,6 +33,8 @@ type stored struct {
 	Imported map[string]int
 	Times    map[string]string
 	Database storedDatabase
+	// Tagged is the tail of the log "tagged", which only cluster version 4 and later can store.
+	Tagged int
 }
 
 // storedLines returns what is appended at a position, and the positions that append then prints.
@@ -96,6 +98,9 @@ func storeEverything(t *testing.T, c *cluster, run command) (*stored, dbReplicas
 	}
 	archiveBefore(c, run, 1000, consent...)
 	require.Equal(t, "archive", run.json("chain", "archived")["segments"].([]any)[0].(map[string]any)["protocol"])
+	if *earlierVersion >= 4 {
+		s.storeTagged(c, run)
+	}
 	run.ok("cursor", "set", "quorum", "reader", "700")
 	run.ok("cursor", "set", "trimmed", "reader", "600")
 	run.ok("trim", "trimmed", "--before", fmt.Sprint(storedTrim))
@@ -162,6 +167,7 @@ func (s *stored) check(run command, replicas dbReplicas) {
 	require.Contains(t, run.with("leader 3\n").fails("append", "fenced", "--fence", "3"), "7")
 	require.Equal(t, "leader 7\n", run.ok("read", "fenced"))
 	require.NotContains(t, run.ok("log", "list"), "deleted")
+	s.checkTagged(run)
 	s.Database.check(t, replicas)
 }
 
@@ -173,7 +179,11 @@ func (s *stored) checkAfterRestore(c *cluster, run command, replicas dbReplicas)
 		run.ok("metadata", "restore", backupIn(c), "--name", p.Name, "--dir", p.Dir)
 	}
 	c.restart(run.t, c.Nodes()...)
-	for _, log := range slices.Concat(storedLogs, []string{"config", "fenced"}) {
+	logs := slices.Concat(storedLogs, []string{"config", "fenced"})
+	if s.Tagged > 0 {
+		logs = append(logs, "tagged")
+	}
+	for _, log := range logs {
 		run.ok("tail", log, "--timeout", "1m")
 		run.ok("log", "confirm", log)
 	}

@@ -8,13 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
 var (
 	upgradeFrom    = flag.String("upgrade-from", "", "the path of an earlier build, for the tests of upgrades")
-	earlierVersion = flag.Uint("earlier-version", 1, "the cluster version at which that build starts a cluster")
+	earlierVersion = flag.Uint("earlier-version", uint(version.Oldest), "the cluster version at which that build starts a cluster")
+	previous       = flag.String("previous", "", "the path of release 0.2.1, by way of which an older build is upgraded")
 )
 
 // The nodes go over to this build one at a time. At each mix of old and new, the log swaps
@@ -25,6 +27,7 @@ func TestARollingUpgradeUnderLoad(t *testing.T) {
 	c := start(t, localcluster.Config{Binary: cmp.Or(*upgradeFrom, localtest.PlainBinary(t)), Nodes: 5})
 	log := c.createLog(t, "orders", &api.Layout{SegmentBytes: 64 << 10})
 	load := startLoad(t, c.Endpoints(), "orders")
+	c.rollToPrevious(t, load.advance)
 	for i, p := range c.Nodes() {
 		p.Stop()
 		p.Command[0] = localtest.Binary(t)

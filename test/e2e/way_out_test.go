@@ -3,11 +3,13 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
@@ -17,9 +19,17 @@ func TestStatusNamesTheRestoreWhenOneOfTwoVotersIsGone(t *testing.T) {
 	c := start(t, localcluster.Config{Nodes: 3})
 	c.awaitAllHealthy(t)
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
+	c.createLog(t, "orders", nil, "order 0") // Its copy keeps n3's retirement from ending.
 	n3.Kill()
-	awaitProblem(t, at(t, n1), "n3 has been down")
-	n1.Stop() // It first has n3 removed.
+	operator := at(t, n1)
+	awaitProblem(t, operator, "n3 has been down")
+	require.NoError(t, operator.RetireNode(bounded(t), "n3")) // Three voters otherwise stay three.
+	await(t, "n3 has lost its vote", func() bool {
+		status, err := operator.Status(bounded(t))
+		return err == nil && slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == "n3" && !n.MetadataMember })
+	})
+	require.NoError(t, operator.CancelRetirement(bounded(t), "n3"))
+	n1.Stop()
 	n2.Kill()
 	require.NoError(t, n2.Start())
 	require.NoError(t, n3.Start())

@@ -47,6 +47,8 @@ func subjects() []subject {
 		{"Go", itself("go")},
 		{"Go by gRPC", itself("go-grpc")},
 		{"Rust", []string{"clients/rust/target/release/bench-driver"}},
+		{"Java", []string{"clients/java/target/bench-driver", "0"}},
+		{"Java, warm", []string{"clients/java/target/bench-driver", "5"}},
 		{"Python, asyncio", append(python, "asyncio")},
 		{"Python, blocking", append(python, "blocking")},
 		{"HTTP", itself("http")},

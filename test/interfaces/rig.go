@@ -73,9 +73,9 @@ func (r *rig) rate(s subject, j job) (_ float64, err error) {
 	return float64(count) / seconds, errors.Join(err, r.deleteLog(j.log, j.most))
 }
 
-// pauses runs the Go and Rust clients side by side, so that each meets the very same faults. Their node is the sequencer's.
+// pauses runs the Go, Rust and Java clients side by side, so that each meets the very same faults. Their node is the sequencer's.
 func (r *rig) pauses(t *table) error {
-	subjects := slices.DeleteFunc(slices.Clone(r.subjects), func(s subject) bool { return s.name != "Rust" && !strings.HasPrefix(s.name, "Go") })
+	subjects := slices.DeleteFunc(slices.Clone(r.subjects), func(s subject) bool { return s.name != "Rust" && s.name != "Java" && !strings.HasPrefix(s.name, "Go") })
 	for _, fault := range slices.Repeat([]string{"kill", "freeze", "swap"}, *faults) {
 		if !r.wanted(fault) || len(subjects) == 0 {
 			continue

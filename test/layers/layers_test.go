@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"cmd", "examples", "docs", "spec"},
 	{"cli"},
 	{"internal/harness"},
-	{"internal/logcopy"},
+	{"internal/kafka", "internal/logcopy"},
 	{"node"},
 	{"internal/serve"},
 	{"internal/engine"},

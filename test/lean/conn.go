@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -148,7 +149,7 @@ type socket struct {
 }
 
 func (s *socket) detach() error {
-	raw, err := s.Conn.(*net.TCPConn).SyscallConn()
+	raw, err := s.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}

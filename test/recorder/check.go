@@ -163,6 +163,7 @@ func check(r *Record) *checker {
 	c.checkWriters()
 	c.checkTails()
 	c.checkReads()
+	c.checkTags()
 	c.checkChains()
 	c.checkService()
 	c.checkStatus()
@@ -309,7 +310,7 @@ func (c *checker) checkLanding(a *Append, p uint64) {
 		c.broke("B6", &a.Call, "its token, sent %d times, landed at %d and again at %d, %.1f s later; the window is %v", c.attempts[a.ID], first, p, c.apart(a.Log, first, p).Seconds(), c.Logs[a.Log].Window)
 	}
 	if late(a.Kind) {
-		// The documents allow a second landing after the window, if there is no epoch. The brief does not.
+		// The documents allow a second landing after the window, if there is no epoch. The requirements do not.
 		promises := map[Kind][]string{LateKey: {"G5", "A7"}, LateGo: {"G5", "C6"}, Late: {"G5"}, LateBare: {"G5"}}[a.Kind]
 		for _, promise := range promises {
 			if !c.holds(promise, first == none || a.Kind != Late && c.apart(a.Log, first, p) >= c.Logs[a.Log].Window) {
@@ -536,7 +537,7 @@ func (c *checker) checkReads() {
 		read := &c.Reads[i]
 		call, entries := &read.Call, c.Logs[read.Log].Entries
 		for j, digest := range read.Digests {
-			p := read.First + uint64(j)
+			p := read.position(j)
 			if p >= uint64(len(entries)) {
 				c.broke("B3", call, "it got an entry at %d, and the log ends at %d", p, len(entries))
 				break
@@ -555,6 +556,8 @@ func (c *checker) checkReads() {
 		next := max(read.next(), uint64(max(read.From, 0)))
 		if read.Kind == CopyReader {
 			c.checkCopy(read)
+		} else if read.Tags != nil {
+			c.checkShard(read)
 		} else if read.ok() {
 			c.checkRange(read)
 		}

@@ -235,11 +235,19 @@ func (r *rig) launch(n int) {
 	} else {
 		args = append(args, "--insecure")
 	}
+	// Each node's starts are a reboot, which loses its memo, and a restart of its process in turn.
+	memory := filepath.Join(r.work, name(n)+".run")
+	if r.starts[n]++; r.starts[n]%2 == 1 {
+		_ = syscall.Unmount(memory, syscall.MNT_DETACH) // At first nothing is mounted.
+		must(os.MkdirAll(memory, 0o700))
+		must(syscall.Mount("tmpfs", memory, "tmpfs", 0, "size=16m"))
+	}
 	out, err := os.OpenFile(filepath.Join(r.work, name(n)+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	must(err)
 	defer out.Close()
 	p := &process{cmd: exec.Command(args[0], args[1:]...), exited: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = out, out
+	p.cmd.Env = append(os.Environ(), "SWITCHYARD_RUN_DIR="+cmp.Or(os.Getenv("SWITCHYARD_RUN_DIR"), memory))
 	if r.slowDisks {
 		startSlowed(p.cmd, &r.syncDelay[n], &r.onlyFsync)
 	} else {

@@ -47,6 +47,7 @@ func (r *rig) startObservers() {
 		r.follow(Call{Log: log, Kind: Follower, Node: int8(n), GRPC: n%2 == 1}, nil)
 	}
 	r.follow(Call{Log: sideLog, Kind: HTTP}, nil)
+	r.startShards()
 	if !r.fewReaders {
 		r.follow(Call{Log: mainLog, Kind: Sleeper, Node: anyNode}, func(ctx context.Context) {
 			if rand.N(2000) == 0 {
@@ -120,7 +121,9 @@ func newRead(like Call) *Read {
 
 // take notes an entry, and reports whether it came in its turn.
 func (read *Read) take(position uint64, e *Entry, data []byte) bool {
-	if len(read.Digests) == 0 {
+	if read.Tags != nil {
+		read.Positions = append(read.Positions, position)
+	} else if len(read.Digests) == 0 {
 		read.First = position
 	} else if position != read.next() {
 		read.Jumped = int64(position)
@@ -157,6 +160,9 @@ func (r *rig) read(ctx context.Context, c *client.Client, read *Read, got func(e
 	if read.Follow {
 		options = append(options, client.Follow())
 	}
+	if read.Tags != nil {
+		options, read.First = append(options, client.WithTags(read.Tags...)), uint64(read.From)
+	}
 	read.Start = r.now()
 	asked := read.Start
 	log := r.log(c, read.Log)
@@ -171,12 +177,15 @@ chunks:
 		}
 		at := r.now()
 		for in := range chunk.All() {
-			e := Entry{Time: in.Time.UnixMicro(), Fence: in.Fence, Generation: in.Generation, BatchStart: in.BatchStart, BatchEnd: in.BatchEnd}
+			e := Entry{Time: in.Time.UnixMicro(), Fence: in.Fence, Generation: in.Generation, BatchStart: in.BatchStart, BatchEnd: in.BatchEnd, Tag: in.Tag}
 			if !read.take(in.Position, &e, in.Data) {
 				break chunks
 			} else if got != nil {
 				got(&e, in.Data)
 			}
+		}
+		if read.Tags != nil {
+			read.Passed = chunk.Next() - read.First
 		}
 		read.mark(asked, at)
 		if got != nil {
@@ -239,7 +248,7 @@ type follower struct {
 }
 
 // follow starts a follower at position 0. If it has naps, which it is offered after each chunk, it has a cursor too.
-func (r *rig) follow(like Call, nap func(context.Context)) {
+func (r *rig) follow(like Call, nap func(context.Context), tags ...uint64) {
 	f := &follower{like: like}
 	keep(r, &r.followers, f)
 	c, cursor := r.dial(like), ""
@@ -258,7 +267,7 @@ func (r *rig) follow(like Call, nap func(context.Context)) {
 		defer c.Close()
 		for more := true; more; more = pause(r.watch, 50*time.Millisecond) {
 			read := newRead(like)
-			read.From, read.Follow, read.Cursor = int64(f.next.Load()), true, cursor
+			read.From, read.Follow, read.Cursor, read.Tags = int64(f.next.Load()), true, cursor, tags
 			got := func(e *Entry, _ []byte) {
 				if e == nil {
 					f.next.Store(read.next())
@@ -424,12 +433,20 @@ func (r *rig) swap(c *client.Client, log uint8, layout *api.Layout, timeout time
 }
 
 // commitRule gives the logs the two commit rules by turns, and the seed says which comes first. The empty one is the default.
-// A cluster that begins on the last release may not have the fast rule yet.
 func (r *rig) commitRule(log int) string {
-	if (r.rec.Seed+uint64(log))%2 == 0 && r.outdated == 0 {
-		return api.CommitFast
+	if (r.rec.Seed+uint64(log))%2 == 0 {
+		return api.CommitWitnessed
 	}
 	return ""
+}
+
+// codec gives two of three numbers compression, once the cluster may have it. A scenario that is about full links, full disks or a reader's backlog has none, which would ease it.
+// Nor has "quotas": a quota of space counts stored bytes, and the record has only the plain ones.
+func (r *rig) codec(n uint64) string {
+	if !r.latest() || r.name == "quotas" || r.linkMbit > 0 || r.smallDisks || r.untrimmed || n%3 == 2 {
+		return api.CompressNone
+	}
+	return api.CompressZstd
 }
 
 // swapper swaps a log among the protocols, mostly to other nodes, and sometimes leaves before it has its answer.
@@ -438,7 +455,7 @@ func (r *rig) swapper(log uint8) {
 	defer c.Close()
 	random := rand.New(rand.NewPCG(r.rec.Seed, uint64(log)+1))
 	for pause(r.load, about(r.swapEvery)) {
-		layout := &api.Layout{Protocol: r.protocols[random.IntN(len(r.protocols))], Replicas: r.replicas}
+		layout := &api.Layout{Protocol: r.protocols[random.IntN(len(r.protocols))], Replicas: r.replicas, Compress: r.codec(random.Uint64())}
 		if layout.Protocol == "striped" {
 			layout.Stripes = 2 + random.Uint32N(2)
 		}

@@ -44,6 +44,7 @@ type rig struct {
 	// These are the scenario's own.
 	random *rand.Rand
 	procs  [nodes]*process
+	starts [nodes]int
 	state  State
 	rules  string
 	gone   Set
@@ -59,6 +60,7 @@ type rig struct {
 	endWatch             context.CancelFunc
 	writers, observers   sync.WaitGroup
 	retired              [nodes]atomic.Bool
+	upgraded             atomic.Bool  // the scenario has confirmed an upgrade
 	heavyRate, crowdRate atomic.Int64 // entries a second, in all
 	swapping             sync.RWMutex // held to keep the logs from swapping
 	backlog              atomic.Int64 // the crowd's appends that have no answer
@@ -133,7 +135,7 @@ func (r *rig) attempt(like Append) *Append {
 	r.count++
 	*a = like
 	if a.ID == 0 {
-		a.ID = r.count
+		a.ID, a.Tagged = r.count, r.latest() && (a.Kind == Heavy || a.Kind == Steady)
 	}
 	a.Start = r.now()
 	return a
@@ -308,7 +310,7 @@ func (r *rig) found() {
 	for i := range r.rec.Logs {
 		l := &r.rec.Logs[i]
 		r.logs = append(r.logs, new(logState))
-		layout := &api.Layout{Protocol: "quorum", Replicas: r.replicas, SegmentBytes: 16 << 20, Commit: r.commitRule(i)}
+		layout := &api.Layout{Protocol: "quorum", Replicas: r.replicas, SegmentBytes: 16 << 20, Commit: r.commitRule(i), Compress: r.codec(r.rec.Seed/2 + uint64(i))}
 		if i == sideLog { // It starts on the first protocol, so that the etcd protocol has its members before the faults.
 			layout.Protocol = r.protocols[0]
 		}

@@ -145,7 +145,9 @@ func (s *site) search(dir string) map[string]bool {
 		if err == nil && file.IsDir() && strings.HasPrefix(file.Name(), "metadata") {
 			return fs.SkipDir
 		} else if err == nil && !file.IsDir() {
-			content, err = os.ReadFile(path)
+			if content, err = os.ReadFile(path); file.Name() == "ring" {
+				content = inUse(content)
+			}
 		}
 		for _, rest := range bytes.Split(content, []byte(textBegins))[1:] {
 			if middle, _, whole := bytes.Cut(rest, []byte(textEnds)); whole {
@@ -158,6 +160,22 @@ func (s *site) search(dir string) map[string]bool {
 		return err
 	}))
 	return found
+}
+
+// inUse returns the bytes of a ring's sectors without their stamps. It leaves out those of a block that has been freed or begun again,
+// which are like the bytes of a deleted file. The table at 4 KiB has the generation of each block, and each sector ends in its own.
+func inUse(ring []byte) (data []byte) {
+	const sector, stamp, table, blocks = 512, 16, 4 << 10, 8 << 10
+	listed := map[string]bool{}
+	for i := 0; i < 32 && len(ring) >= blocks; i++ {
+		listed[string(ring[table+8+13*i:][:8])] = true
+	}
+	for at := blocks; at+sector <= len(ring); at += sector {
+		if listed[string(ring[at+sector-stamp:][:8])] {
+			data = append(data, ring[at:at+sector-stamp]...)
+		}
+	}
+	return data
 }
 
 // An archive is a directory that every cluster of a story can reach.

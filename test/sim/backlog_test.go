@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -73,17 +72,19 @@ func (s *scenario) pauseOnNearlyFullLink(writers, small int) (*busyLog, func() i
 	return b, backlog
 }
 
-// A follower that got even the log's usual rate would pass.
+// The followers yield to the backlog, and must then catch up without bringing it back.
 func TestNoFollowerFallsFurtherBehindThanAPauseLeftIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "backlog-drains-slowly") {
-		return
-	}
 	tellUnder(t, nineBusyNodes, func(s *scenario) {
 		b, backlog := s.pauseOnNearlyFullLink(32, 25)
 		defer b.stop()
 		owed := backlog()
 		s.wait(10 * time.Second)
 		s.expect(b.furthestBehind() <= owed, "a pause of %d entries has left a follower %d behind", owed, b.furthestBehind())
+		for began := s.now; b.furthestBehind() > 25; s.wait(100 * time.Millisecond) {
+			s.expect(backlog() <= owed/5, "the backlog has come back, and is %d", backlog())
+			s.expect(s.now-began < 22*time.Second, "a follower is still %d behind", b.furthestBehind())
+		}
+		t.Logf("the followers were level at %v", s.now)
 	})
 }

@@ -123,10 +123,11 @@ func (c *client) read(t *loop.Task, m *machine, r gateway.Range, timeout time.Du
 
 // readChunks is read, which shows each chunk to yield, and ends early if that returns false.
 func (c *client) readChunks(t *loop.Task, m *machine, r gateway.Range, timeout time.Duration, next *batch.Position, yield func(gateway.Chunk) bool) error {
-	request := &api.ReadRequest{From: (*uint64)(r.From), To: (*uint64)(r.To), Last: r.Last, Limit: r.Limit, Follow: r.Follow}
+	request := &api.ReadRequest{From: (*uint64)(r.From), To: (*uint64)(r.To), Last: r.Last, Limit: r.Limit, Follow: r.Follow, Tags: numbers(r.Filter)}
 	if r.Since != nil {
 		request.Since = timestamppb.New(r.Since.UTC())
 	}
+	r.Frames = c.takesFrames()
 	id := c.record.BeginRead(c.now, request)
 	listening, err := true, errLeft
 	defer func() {
@@ -139,15 +140,15 @@ func (c *client) readChunks(t *loop.Task, m *machine, r gateway.Range, timeout t
 			if err != nil || !listening {
 				return nil, err
 			}
-			entries := entriesOf(chunk)
+			entries := c.entriesOf(chunk)
 			if m.link != nil {
 				t.Sleep(m.link.carry(c.now, chunk.Bytes))
 			}
 			if !listening {
 				return nil, nil
 			}
-			c.record.Got(id, c.now, uint64(chunk.Position), entries, c.describe(chunk.Spans))
-			*next = chunk.Position + batch.Position(len(entries))
+			c.got(id, r, chunk, entries)
+			*next = chunk.Next()
 			if more := yield(chunk); !more {
 				return nil, errLeft
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -15,12 +16,11 @@ import (
 
 // These scenarios follow a disk that has lost a batch of the fast rule, and that no witness can refute, through what the cluster does next.
 
-// loseUnheardWrites has n1 commit an append, after whatever else is to be lost, and no witness hears of any of it.
+// loseUnheardWrites has n1 commit an append, and no witness hears of it.
 // Then n1 stops, and n2 starts again on a disk from before.
-func (s *scenario) loseUnheardWrites(first func()) (last sending) {
+func (s *scenario) loseUnheardWrites() (last sending) {
 	s.wait(2 * time.Second)
 	mend, earlier := s.silenceWitnesses(), s.n2.backUp()
-	first()
 	last = s.write(s.n1)
 	s.n1.cutPower()
 	s.n2.cutPower()
@@ -68,7 +68,7 @@ func TestAnOlderDiskLosesNoEntryWhileAFollowerIsLateByTurns(t *testing.T) {
 func TestRepairGivesAVouchedDiskTheBatchThatItLost(t *testing.T) {
 	t.Parallel()
 	tell(t, setting{nodes: 5, upkeep: quickRepair, commit: api.CommitFast}, func(s *scenario) {
-		last := s.loseUnheardWrites(func() {})
+		last := s.loseUnheardWrites()
 		s.soon(20*time.Second, "the segment is whole without n1", func() bool {
 			sealed := s.chain().Segment(0)
 			return sealed.End != nil && sealed.Whole && sealed.Moving == nil && !slices.Contains(sealed.Placement.Nodes(), "n1")
@@ -79,16 +79,17 @@ func TestRepairGivesAVouchedDiskTheBatchThatItLost(t *testing.T) {
 	})
 }
 
-// n2 is vouched for and lacks the whole segment, and both replicas that have it are gone. The log must wait, and an accepted loss must not give its position again.
+// n2 is vouched for and lacks all but the begin, and both replicas that have it are gone. The log must wait, and an accepted loss must not give its position again.
 func TestOneVouchedDiskDoesNotEndASegment(t *testing.T) {
 	t.Parallel()
 	tell(t, setting{nodes: 5, commit: api.CommitFast}, func(s *scenario) {
-		last := s.loseUnheardWrites(func() { s.swapToLayout(chain.Layout{Replicas: 3}) })
+		s.swapToLayout(chain.Layout{Replicas: 3})
+		last := s.loseUnheardWrites()
 		s.drop(func(m *message) bool { // n3 stays only to be a witness for n2.
 			return (m.from == "n3" || m.to == "n3") && !strings.HasPrefix(m.method, "vouch.")
 		})
 		s.wait(3 * time.Second)
-		s.expect(s.n2.node.vouched(s.chain().Open().Placement.Members[1].Incarnation, 0), "n2 is not vouched for")
+		s.expect(s.n2.node.Vouched(s.chain().Open().Placement.Members[1].Incarnation, 0), "n2 is not vouched for")
 		s.n3.cutPower()
 		s.wait(10 * time.Second)
 		s.expect(s.chain().Open().Number == 1, "n2 alone has ended the segment at %d", s.chain().Open().Start)
@@ -116,7 +117,7 @@ func TestARestoreKeepsTheLatestCommitRule(t *testing.T) {
 				s.awaitGoingOn()
 				s.write(s.n1)
 				c := s.chain()
-				s.expect(c.Layout.CommitRule() == rule && c.Open().Placement.FastCommit == (rule == api.CommitFast), "the log had %s, and has %+v", rule, c.Layout)
+				s.expect(c.Layout.CommitRule(version.Newest) == rule && c.Open().Placement.FastCommit == (rule == api.CommitFast), "the log had %s, and has %+v", rule, c.Layout)
 			})
 		}
 	}

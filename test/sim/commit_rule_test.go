@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -24,6 +25,7 @@ func onEveryLayout(t *testing.T, story func(s *scenario, layout chain.Layout)) {
 		t.Run(fmt.Sprint(layout.Protocol, layout.Replicas), func(t *testing.T) {
 			tell(t, setting{nodes: 5, commit: api.CommitFast}, func(s *scenario) {
 				s.swapToLayout(layout)
+				s.write(s.n1) // Each stripe's first batch waits for the witnesses.
 				s.wait(2 * time.Second)
 				story(s, layout)
 			})
@@ -56,30 +58,33 @@ func TestAnEntryThatNoWitnessHeardOfSurvivesAPowerCutWithOneOlderDiskAndOneMachi
 	})
 }
 
-// The begin commits on bare acknowledgements, and n2 then forgets the whole segment.
-func TestABeginThatNoWitnessHeardOfSurvivesASecondHandover(t *testing.T) {
+// n2 forgets the whole segment, of which the witnesses have heard only the first batches. They refute it, so the log may wait for n1.
+func TestASegmentThatAnOlderDiskLacksSurvivesASecondHandover(t *testing.T) {
 	t.Parallel()
 	onEveryLayout(t, func(s *scenario, layout chain.Layout) {
-		mend, earlier := s.silenceWitnesses(), s.n2.backUp()
+		earlier := s.n2.backUp()
 		s.swapToLayout(layout)
+		s.write(s.n1)
+		mend := s.silenceWitnesses()
 		last := s.write(s.n1)
 		s.n1.cutPower()
 		s.n2.cutPower()
 		s.n2.restore(earlier)
 		mend()
 		s.n2.start()
-		s.soon(20*time.Second, "the log goes on without n1", func() bool { return s.chain().Open().Start > last.position() })
 		s.keepsEntryOnceAllAreBack(last)
 	})
 }
 
-// The store is lost too, with n1. With three replicas, only n3 has any trace of the last segment.
-func TestARestoreWithoutOneMachineFindsASegmentThatAVouchedDiskLacks(t *testing.T) {
+// The store is lost too, with n1. Of three replicas, only n3 has the last entry.
+func TestARestoreWithoutOneMachineFindsAnEntryThatAVouchedDiskLacks(t *testing.T) {
 	t.Parallel()
 	onEveryLayout(t, func(s *scenario, layout chain.Layout) {
 		s.wait(17 * time.Second)
-		mend, earlier := s.silenceWitnesses(), s.n2.backUp()
 		s.swapToLayout(layout)
+		s.write(s.n1)
+		s.wait(time.Second)
+		mend, earlier := s.silenceWitnesses(), s.n2.backUp()
 		s.write(s.n1)
 		for _, m := range s.machines {
 			m.cutPower()
@@ -196,7 +201,7 @@ func TestALogKeepsItsCommitRuleUntilASwapNamesAnother(t *testing.T) {
 				if len(p.Children) > 0 {
 					p = p.Children[len(p.Children)-1]
 				}
-				s.expect(c.Layout.CommitRule() == want && p.FastCommit == (want == api.CommitFast), "%s the log has %+v and %+v", when, c.Layout, p)
+				s.expect(c.Layout.CommitRule(version.Newest) == want && p.CommitsFast() == (want == api.CommitFast), "%s the log has %+v and %+v", when, c.Layout, p)
 			}
 			has(rule, "at first")
 			s.n1.cutPower()

@@ -14,28 +14,37 @@ import (
 // terabyte is the size of a disk that is not full.
 const terabyte = 1 << 40
 
+// intercept has f called before each operation on the segments or the ring, until the node stops or remove is called.
+func (m *machine) intercept(f func(memfs.Op, string) error) (remove func()) {
+	fs, ring := m.fs, m.ring
+	fs.Intercept(f)
+	ring.Intercept(f)
+	return func() {
+		fs.Intercept(nil)
+		ring.Intercept(nil)
+	}
+}
+
 // failDisk makes operations of one kind fail, until the node stops or mend is called.
 func (m *machine) failDisk(failing memfs.Op) (mend func()) {
-	fs := m.fs
-	fs.Intercept(func(op memfs.Op, _ string) error {
+	return m.intercept(func(op memfs.Op, _ string) error {
 		if op != failing {
 			return nil
 		}
 		m.w.reach(DiskFailed)
 		return syscall.EIO
 	})
-	return func() { fs.Intercept(nil) }
 }
 
 // killDisk makes every operation fail, the count's too, until the node stops or mend is called.
 func (m *machine) killDisk() (mend func()) {
-	fs, n := m.fs, m.node
+	n := m.node
 	n.diskDead = true
 	m.w.reach(DiskFailed)
-	fs.Intercept(func(memfs.Op, string) error { return syscall.EIO })
+	remove := m.intercept(func(memfs.Op, string) error { return syscall.EIO })
 	return func() {
 		n.diskDead = false
-		fs.Intercept(nil)
+		remove()
 	}
 }
 
@@ -54,7 +63,7 @@ func (m *machine) wipe() {
 
 // backUp returns the directory as a power cut would leave it now.
 func (m *machine) backUp() dataDir {
-	return dataDir{m.fs.Crash(m.w.Rand), m.disk, m.wentBack, m.counter, m.etcd, m.manifest, m.charter}
+	return dataDir{m.fs.Crash(m.w.Rand), m.disk, m.wentBack, m.counter, m.ring.Crash(m.w.Rand), m.etcd, m.manifest, m.charter}
 }
 
 // restore gives a machine that is down its disk as it once was.
@@ -63,20 +72,23 @@ func (m *machine) restore(earlier dataDir) {
 	m.blanked = m.blanked || earlier.disk != m.disk
 	m.dataDir, m.lossy = earlier, true
 	m.etcd.irrefutable = m.w.plan.Vouching && !m.w.central.members.couldRefute(m)
-	m.fs = earlier.fs.Clone()
+	m.fs, m.ring = earlier.fs.Clone(), earlier.ring.Clone()
+	m.ring.SetCapacity(terabyte)
 	m.fs.SetCapacity(terabyte) // Whatever filled it then is not part of the copy, and nobody would free it.
 }
 
-// corrupt flips a bit near the start of a share of the blocks of the disk's copies.
+// corrupt flips a bit near the start of a share of the blocks of the disk's copies, and of its ring.
 func (m *machine) corrupt(share float64) {
 	const block = 4096
 	m.w.tracef(Outline, m.name, "has bits flipped")
 	m.lossy, m.blanked = true, true
-	files, _ := m.fs.List()
-	for _, f := range files {
-		for at := int64(0); at < f.Size && strings.HasSuffix(f.Name, ".copy"); at += block {
-			if m.w.chance(share) {
-				m.fs.FlipBit(f.Name, 8*at+m.w.Int64N(8*128))
+	for _, fs := range []*memfs.FS{m.fs, m.ring} {
+		files, _ := fs.List()
+		for _, f := range files {
+			for at := int64(0); at < f.Size && (fs == m.ring || strings.HasSuffix(f.Name, ".copy")); at += block {
+				if m.w.chance(share) {
+					fs.FlipBit(f.Name, 8*at+m.w.Int64N(8*128))
+				}
 			}
 		}
 	}
@@ -119,11 +131,11 @@ func (m *machine) restorePart(earlier dataDir) {
 
 func (m *machine) restoreSegments(earlier dataDir) {
 	m.blanked = true
-	m.restore(dataDir{earlier.fs, m.disk, m.wentBack, m.counter, m.etcd, m.manifest, m.charter})
+	m.restore(dataDir{earlier.fs, m.disk, m.wentBack, m.counter, m.ring, m.etcd, m.manifest, m.charter})
 }
 
 func (m *machine) restoreCounter(earlier dataDir) {
-	m.restore(dataDir{m.fs, m.disk, m.wentBack, earlier.counter, m.etcd, m.manifest, m.charter})
+	m.restore(dataDir{m.fs, m.disk, m.wentBack, earlier.counter, earlier.ring, m.etcd, m.manifest, m.charter})
 }
 
 // restoreCopy puts back all the files of one copy, or removes them if it had none then.
@@ -147,7 +159,7 @@ func (m *machine) restoreCopy(earlier dataDir) {
 			fs.CopyFrom(earlier.fs, f.Name)
 		}
 	}
-	m.restore(dataDir{fs, m.disk, m.wentBack, m.counter, m.etcd, m.manifest, m.charter})
+	m.restore(dataDir{fs, m.disk, m.wentBack, m.counter, m.ring, m.etcd, m.manifest, m.charter})
 }
 
 // loseRecordedCopies removes the files of the copies whose extents are in the machine's record, and reports whether

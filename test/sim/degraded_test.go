@@ -123,6 +123,43 @@ func TestALogStaysWhereAHandoverWouldNotMakeItFaster(t *testing.T) {
 	}
 }
 
+// appendHeavily appends 6 MB a second through n1, which is heavy traffic for every copy.
+func (s *scenario) appendHeavily() {
+	load := s.task.Go(func(t *loop.Task) {
+		for ; ; t.Sleep(4 * time.Millisecond) {
+			w := s.newWriter(true)
+			w.add(checker.Batch{Entries: 1}, 24<<10)
+			s.task.Go(func(t *loop.Task) {
+				for !w.flush(t, s.n1, forever) {
+				}
+			})
+		}
+	})
+	s.mending(load.Cancel)
+	s.wait(300 * time.Millisecond)
+}
+
+// A backlog or a lack of processors makes a copy late for a second or two, and any other node would have the same.
+func TestAHeavyLogLeavesALateCopyOnlyIfItStaysLate(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5, busy: true, timed: true, large: true, commit: api.CommitFast}, func(s *scenario) {
+		blamed := func() bool { return s.n1.node.engine.Placer.Penalty("n3").Fault == placement.Limped }
+		s.appendHeavily()
+		for range 2 { // At this rate, each leaves a backlog that takes over a second to work off.
+			mend := s.mending(s.n3.slowDisk(limp))
+			s.wait(700 * time.Millisecond)
+			mend()
+			s.wait(1500 * time.Millisecond)
+		}
+		s.expect(!blamed() && s.chain().Open().Number == 0, "n3 was blamed, or the log is at segment %d", s.chain().Open().Number)
+
+		// The log now rolls every 1.4 s, so no one segment sees the copy late for long.
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 8 << 20}, Nodes: []string{"n1", "n2", "n3"}}, forever))
+		s.mending(s.n3.slowDisk(limp / 3))
+		s.soon(4*time.Second, "the log leaves n3", func() bool { return blamed() && !slices.Contains(s.chain().Open().Placement.Nodes(), "n3") })
+	})
+}
+
 // Between two appends the slow follower has every batch, and the sequencer keeps none.
 func TestALightLogLeavesAFollowerThatLimps(t *testing.T) {
 	t.Parallel()

@@ -67,7 +67,9 @@ func TestALogKeepsItsTailIfItsDeletionWasAbandonedJustBeforeARestore(t *testing.
 			tell(t, setting{nodes: 6}, func(s *scenario) {
 				s.swapTo("quorum", "n1", "n2", "n3")
 				s.wait(time.Second)
-				deleter := slices.DeleteFunc(slices.Clone(s.machines[3:]), func(m *machine) bool { return m == s.standby() })[0]
+				deleter := slices.DeleteFunc(slices.Clone(s.machines[3:]), func(m *machine) bool {
+					return m == s.standby() || s.chain().Open().Placement.HeldBy(m.name)
+				})[0]
 				s.drop(messages("rebuild.deletion.reply", "", ""))
 				s.inBackground(func(t *loop.Task) error {
 					_, err := ask(t, deleter, time.Second, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name, 1) })

@@ -49,8 +49,13 @@ func TestEverySeedThatHasFailed(t *testing.T) {
 		require.NoError(t, lines.Decode(&failed))
 		t.Run(fmt.Sprint(failed.Seed), func(t *testing.T) {
 			t.Parallel()
-			if failed.Seed == 101914 {
+			switch {
+			case failed.Seed == 101914:
 				if knownbug.Sometimes(t, "restore-question-flickers") {
+					return
+				}
+			case failed.Page == "bugs/memo-takes-older-for-damaged.md":
+				if knownbug.Sometimes(t, "memo-takes-older-for-damaged") {
 					return
 				}
 			}

@@ -118,7 +118,11 @@ var faults = []fault{
 	}},
 	{"disk-full", func(_ *world, m *machine) func() {
 		m.fs.SetCapacity(0)
-		return func() { m.fs.SetCapacity(terabyte) }
+		m.ring.SetCapacity(0)
+		return func() {
+			m.fs.SetCapacity(terabyte)
+			m.ring.SetCapacity(terabyte)
+		}
 	}},
 	{"empty-disk", onFrail(func(_ *world, m *machine) func() {
 		m.cutPower()
@@ -191,7 +195,11 @@ func putBack(restore func(*machine, dataDir)) func(*world, *machine) func() {
 		m := w.goesBack()
 		earlier := m.earlier()
 		return func() {
-			m.cutPower()
+			if w.plan.Memos && w.chance(0.7) {
+				m.kill()
+			} else {
+				m.cutPower()
+			}
 			restore(m, earlier)
 			w.audit.reviewOlderDisk(m)
 			m.start()

@@ -23,8 +23,9 @@ type follower struct {
 	task    *loop.Task
 
 	// These are for one that reads by stripes. It takes pause over each chunk.
-	pause time.Duration
-	zone  string
+	pause  time.Duration
+	zone   string
+	filter virtuallog.Filter
 	// switches counts the times that it has begun to, and requests the shares that it has asked for.
 	switches, requests int
 	// foreignBytes counts what it has been sent from outside its zone.
@@ -43,12 +44,12 @@ func (c *client) follow(m *machine) *follower {
 }
 
 // followByStripes is follow for a reader that takes advice as the Go client does, among the machines that it may use.
-func (c *client) followByStripes(m *machine, mayUse func(*machine) bool) *follower {
-	f := &follower{machine: m}
+func (c *client) followByStripes(m *machine, mayUse func(*machine) bool, filter ...batch.Tag) *follower {
+	f := &follower{machine: m, filter: filter}
 	f.task = c.outside.loop.Go(func(t *loop.Task) {
 		for {
 			var advice *stripe.Advice
-			_ = c.readChunks(t, m, gateway.Range{From: new(f.next), Follow: true}, forever, &f.next, func(chunk gateway.Chunk) bool {
+			_ = c.readChunks(t, m, gateway.Range{From: new(f.next), Follow: true, Filter: f.filter}, forever, &f.next, func(chunk gateway.Chunk) bool {
 				advice = chunk.Stripes
 				return advice == nil || advice.Batches == 0
 			})
@@ -78,17 +79,17 @@ func (c *client) readStripes(t *loop.Task, f *follower, schedule *stripe.Schedul
 	}()
 	fetch := func(t *loop.Task, r *stripe.Request[struct{}]) {
 		defer arrived.Broadcast()
-		wanted := gateway.Range{From: new(batch.Position(r.From)), To: new(^batch.Position(0)), Follow: true, Stripe: true, Share: r.Share, After: new(uint64)}
+		wanted := gateway.Range{From: new(batch.Position(r.From)), To: new(^batch.Position(0)), Follow: true, Stripe: true, Share: r.Share, Filter: f.filter, After: new(uint64)}
 		err := c.readShare(t, c.machine(r.Node), wanted, func(t *loop.Task, chunk gateway.Chunk) {
 			if chunk.Stripes != nil {
-				schedule.Advise(r, *chunk.Stripes)
+				schedule.Advise(*chunk.Stripes)
 			}
 			if c.machine(r.Node).zone != f.zone {
 				f.foreignBytes += chunk.Bytes
 			}
-			if chunk.Count > 0 {
+			if chunk.Next() > chunk.Position {
 				schedule.Got(r, stripe.Chunk[struct{}]{
-					Position: uint64(chunk.Position), Count: uint64(chunk.Count), Bytes: chunk.Bytes * bufferScale, Segment: chunk.Segment, NextSlot: chunk.NextSlot,
+					Position: uint64(chunk.Position), Count: uint64(chunk.Next() - chunk.Position), Bytes: chunk.PlainBytes() * bufferScale, Segment: chunk.Segment, NextSlot: chunk.NextSlot,
 				})
 			} else if chunk.End != nil {
 				schedule.Ended(r, uint64(*chunk.End))
@@ -123,6 +124,7 @@ func (c *client) readStripes(t *loop.Task, f *follower, schedule *stripe.Schedul
 			c.violate("a reader of stripes got position %d when %d was due", chunk.Position, f.next)
 		}
 		c.reach(ReadByStripes)
+		c.reachIf(ShardByStripes, f.filter != nil)
 		f.next += batch.Position(chunk.Count)
 		if f.pause > 0 {
 			t.Sleep(f.pause)
@@ -135,6 +137,7 @@ const bufferScale = 32
 
 // readShare shows each chunk of a share to yield, on a task of the node. The history has each chunk as a read of its own.
 func (c *client) readShare(t *loop.Task, m *machine, r gateway.Range, yield func(*loop.Task, gateway.Chunk)) error {
+	r.Frames = c.takesFrames()
 	listening := true
 	defer func() { listening = false }()
 	_, err := askLog(t, c, m, forever, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
@@ -148,9 +151,9 @@ func (c *client) readShare(t *loop.Task, m *machine, r gateway.Range, yield func
 			if !listening {
 				return nil, nil
 			}
-			if chunk.Count > 0 {
-				id := c.record.BeginRead(c.now, &api.ReadRequest{From: new(uint64(chunk.Position)), Follow: true})
-				c.record.Got(id, c.now, uint64(chunk.Position), entriesOf(chunk), c.describe(chunk.Spans))
+			if chunk.Next() > chunk.Position {
+				id := c.record.BeginRead(c.now, &api.ReadRequest{From: new(uint64(chunk.Position)), Follow: true, Tags: numbers(r.Filter)})
+				c.got(id, r, chunk, c.entriesOf(chunk))
 				c.record.EndRead(id, c.now, errLeft)
 			}
 			yield(t, chunk)
@@ -160,9 +163,26 @@ func (c *client) readShare(t *loop.Task, m *machine, r gateway.Range, yield func
 	return err
 }
 
-func entriesOf(chunk gateway.Chunk) (entries [][]byte) {
-	for _, piece := range chunk.Pieces {
-		entries = slices.AppendSeq(entries, piece.All())
+// takesFrames is true of today's clients. A run that draws compression has older ones too.
+func (c *client) takesFrames() bool { return !c.plan.Compress || c.chance(0.6) }
+
+func (c *client) entriesOf(chunk gateway.Chunk) (entries [][]byte) {
+	taken := 0
+	takePieces := func(to int) {
+		for ; taken < to; taken++ {
+			entries = slices.AppendSeq(entries, chunk.Pieces[taken].All())
+		}
 	}
+	for _, frame := range chunk.Frames {
+		takePieces(frame.After)
+		plain, err := frame.Expand(make([]byte, frame.Room()))
+		if err != nil {
+			c.violate("a reader got a damaged frame: %v", err)
+			return nil
+		}
+		c.reach(ReadFrame)
+		entries = slices.AppendSeq(entries, plain.All())
+	}
+	takePieces(len(chunk.Pieces))
 	return entries
 }

@@ -112,6 +112,12 @@ func FuzzFrames(f *testing.F) {
 				body, _ := cbor.Marshal(decoded)
 				f.Add(uint8(i), kind, body, blob)
 			})
+			continue
+		}
+		for at := range min(len(body), 160) { // It is packed, so each byte is a part.
+			spoilt := slices.Clone(body)
+			spoilt[at] = ^spoilt[at]
+			f.Add(uint8(i), kind, spoilt, blob)
 		}
 	}
 

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -53,12 +55,28 @@ func (w *world) answerQuestions(t *loop.Task, absent []*machine) []*machine {
 		})
 	}
 	if len(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !w.mayBeMissing(m) })) > 1 && w.asks(t, "is of history "+lineage.Detached) {
-		if i := slices.IndexFunc(w.store.current, func(m *machine) bool { return !m.absent && !w.mayBeMissing(m) }); i >= 0 {
+		if i := slices.IndexFunc(w.store.current, func(m *machine) bool { return !m.absent && !w.mayBeMissing(m) }); i >= 0 && !w.asksBelowALostSegment(t) {
 			w.violate("the restore asks about a clone, though %s is up to date", w.store.current[i].name)
 		}
 		w.restoreAgain(t, lineage.Detached)
 	}
 	return absent
+}
+
+// asksBelowALostSegment reports whether the restore asks about a log in which an archived segment is followed by one that was only on
+// missing machines. No link then leads back to the archived segment, even from a machine that is up to date, so the question is due.
+func (w *world) asksBelowALostSegment(t *loop.Task) bool {
+	present := func(name string) bool { return !w.mayBeMissing(w.machine(name)) }
+	for _, name := range slices.Sorted(maps.Keys(w.audit.lost)) {
+		afterArchived := false
+		for s := range w.audit.lost[name].Segments.All() {
+			if nodes := s.Placement.Nodes(); afterArchived && len(nodes) > 0 && !slices.ContainsFunc(nodes, present) && w.asks(t, fmt.Sprintf("two histories: log %q in", name)) {
+				return true
+			}
+			afterArchived = s.Placement.Protocol == api.ArchiveProtocol || s.Moving != nil && s.Moving.Protocol == api.ArchiveProtocol
+		}
+	}
+	return false
 }
 
 // isCurrent reports whether a machine's manifest names the open segment of every log.

@@ -44,7 +44,7 @@ func (s *scenario) keepsOrWaits(last sending) {
 
 func TestALogWithDefaultSettingsKeepsAnEntryThatTwoOfThreeDisksLose(t *testing.T) {
 	t.Parallel()
-	tellUnder(t, setting{nodes: 5}, func(s *scenario) {
+	tell(t, setting{nodes: 5}, func(s *scenario) {
 		s.keepInUse()
 		s.returnWithoutLastWrite(s.n2, s.n3)
 	})
@@ -54,7 +54,7 @@ func TestALogWithDefaultSettingsKeepsAnEntryThatTwoOfThreeDisksLose(t *testing.T
 // It still answers as a witness, since no disk is vouched for while two nodes are silent.
 func TestAMinorityOfOlderDisksLosesNoEntryOfFiveReplicas(t *testing.T) {
 	t.Parallel()
-	for _, rule := range []string{"", api.CommitFast} {
+	for _, rule := range []string{"", api.CommitWitnessed} {
 		t.Run(cmp.Or(rule, "default"), func(t *testing.T) {
 			tellUnder(t, setting{nodes: 9, replicas: 5, commit: rule}, func(s *scenario) {
 				s.keepInUse()

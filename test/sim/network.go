@@ -160,11 +160,22 @@ func (from *node) Send(to string, f rpc.Frame) {
 		case from.store != n.w.store: // The cluster has been restored since, and has another identity.
 		case m.node != nil:
 			node, f := m.node, delivery()
-			node.hear(func() { node.engine.Receive(from.name, f) })
+			node.hear(func() {
+				node.engine.Prepare(&f)
+				node.engine.Receive(from.name, f)
+			})
 		case m.powered:
 			n.reset(to, from.name)
 		}
 	}})
+}
+
+// Queued serves [rpc.Endpoint.Queued].
+func (from *node) Queued(string) time.Duration {
+	if l := from.w.machine(from.name).link; l != nil {
+		return max(l.free-from.w.now, 0)
+	}
+	return 0
 }
 
 // hear delivers what has come from another node. A real node accepts no connection until its witness has started, so until then that waits.

@@ -4,6 +4,7 @@ package sim
 // Its "I don't have it" must not cut those entries off the log, whatever moment the disk has gone back to.
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -97,8 +98,8 @@ func TestABusyReplicaThatGoesBackToACutCutsNothingOff(t *testing.T) {
 	})
 }
 
-// zeroLastWrite makes the blocks of a machine's copies that have changed since an earlier time read as zeros.
-func (m *machine) zeroLastWrite(earlier dataDir) (blocks int) {
+// overwriteLastWrite makes the blocks of a machine's copies that have changed since an earlier time read as one byte throughout.
+func (m *machine) overwriteLastWrite(earlier dataDir, with byte) (blocks int) {
 	const block = 4096
 	read := func(fs *memfs.FS, name string, at int64) []byte {
 		b := make([]byte, block)
@@ -114,7 +115,7 @@ func (m *machine) zeroLastWrite(earlier dataDir) (blocks int) {
 			if string(read(m.fs, entry.Name, at)) != string(read(earlier.fs, entry.Name, at)) {
 				f, err := m.fs.Open(entry.Name)
 				must(err)
-				_, err = f.WriteAt(make([]byte, block), at)
+				_, err = f.WriteAt(bytes.Repeat([]byte{with}, block), at)
 				must(err)
 				must(f.Sync())
 				must(f.Close())
@@ -135,15 +136,21 @@ func TestAReplicaWhoseLastWriteReadsAsZerosCutsNothingOff(t *testing.T) {
 				tell(t, setting{nodes: nodes}, func(s *scenario) {
 					s.wait(2*time.Second + time.Duration(phase)*vouch.Tick/2)
 					s.drop(messages("quorum.append", "", "n3"))
-					earlier := s.n2.backUp()
+					earlier, own := s.n2.backUp(), s.chain().Open().Placement.On("n2").Members[0].Copy
+					before := s.n2.recordedCopies()[own]
 					last := s.start(s.n1)
 					s.awaitAnswer(last)
 					for _, m := range s.machines {
 						m.cutPower()
 					}
-					s.expect(s.n2.zeroLastWrite(earlier) > 0, "n2 had written nothing")
+					s.expect(s.n2.overwriteLastWrite(earlier, 0) > 0, "n2 had written nothing")
 					for _, m := range s.machines[1:] {
 						m.start()
+					}
+					// If n2 had saved that count, it knows that its copy is damaged. Two nodes of three do not go on by themselves.
+					if nodes == 3 && s.n2.recordedCopies()[own] > before {
+						s.heal()
+						s.waitsForTheOperator(s.n3, "the log has been handed over", func() bool { return s.chain().Open().Start > last.position() })
 					}
 					s.keepsEntryOnceAllAreBack(last)
 				})

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -52,12 +54,15 @@ func (w *world) keepVouching(machines []*machine) *loop.Task {
 
 // callOperatorIfBlank has the operator vouch, a second after a seal that every replica answered has asked for that because one has lost data.
 // No node can tell that from a run in which a second replica has lost its last writes.
-func (w *world) callOperatorIfBlank(sealErr error) {
+func (w *world) callOperatorIfBlank(p loglet.Placement, sealErr error) {
 	if sealErr == nil || !w.onCall {
 		return
 	}
 	why, lossy := sealErr.Error(), slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.lossy })
-	if len(lossy) == 1 && w.plan.Vouching && hasWitnesses(w.machines[:w.plan.Nodes]) {
+	unprovable := slices.ContainsFunc(p.AllMembers(), func(m loglet.Member) bool {
+		return strings.Contains(why, m.Node+" has restarted") && w.lacksWitnesses(m)
+	})
+	if len(lossy) == 1 && w.plan.Vouching && hasWitnesses(w.machines[:w.plan.Nodes]) && !unprovable {
 		return // They must vouch instead.
 	}
 	if slices.ContainsFunc(lossy, func(m *machine) bool { return m.blanked && strings.Contains(why, m.name+" has lost data") }) &&
@@ -69,4 +74,17 @@ func (w *world) callOperatorIfBlank(sealErr error) {
 			w.onCall = true
 		})
 	}
+}
+
+// lacksWitnesses reports whether no quorum is left that could vouch for a member's incarnation. It has had none just after
+// a restore, until the others had joined. Or two of them have since been retired or lost their data.
+func (w *world) lacksWitnesses(m loglet.Member) bool {
+	record, gone := w.machine(m.Node).record(), 0
+	witnesses := record.Witnesses[m.Incarnation]
+	for name := range witnesses {
+		if n, _ := w.audit.truth.Node(name); n.State == metastore.Retired || w.machine(name).lossy {
+			gone++
+		}
+	}
+	return !slices.Contains(record.Proven, m.Incarnation) && (gone >= vouch.Holders || len(witnesses) == 0 && w.plan.Restores > 0)
 }

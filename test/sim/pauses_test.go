@@ -45,7 +45,7 @@ func (s *scenario) added(gateway *machine, unit time.Duration, event func(*loop.
 	s.awaitSegment(open + 1)
 	load.Cancel()
 	s.wait(20 * unit)
-	if hasWitnesses(s.machines) && !s.chain().Layout.FastCommit {
+	if hasWitnesses(s.machines) && s.chain().Layout.Witnessed {
 		unit = calm
 	}
 	return float64(worst-calm) / float64(unit)
@@ -64,11 +64,12 @@ func TestWhatAHandoverAddsToTheWorstLatency(t *testing.T) {
 		fsyncs, roundTrips float64
 		// Under the witnessed rule the unit is a commit. One of slow fsyncs outlasts a drain, so the batches in flight are written again.
 		slowCommits, farCommits float64
-		// The fast rule is measured in fsyncs and round trips. After a failover it lacks a replica, and so waits for witnesses.
+		// The fast rule is measured in fsyncs and round trips. A begin waits for witnesses, which adds three fsyncs and a
+		// round trip. After a failover it lacks a replica, and so every batch does.
 		fastFsyncs, fastRoundTrips float64
 	}{
-		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1, 1.2, 0.9, 0.7, 1.1},
-		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6, 1.2, 1.1, 0.7, 1.6},
+		{"a roll", swapTo("n1", "n2", "n3"), 0.7, 1.1, 1.2, 0.9, 0.7 + 3, 1.1 + 1},
+		{"a swap", swapTo("n3", "n4", "n2"), 0.7, 1.6, 1.2, 1.1, 0.7 + 3, 1.6 + 1},
 		// The links have only just become slow, so detection may take up to three units.
 		{"a failover", func(s *scenario, _ *loop.Task) error { s.n1.cutPower(); return nil }, 3.2, 3 + 5, 2.2, 3.5, 3.2 + 4, 3 + 5 + 2},
 	} {

@@ -54,6 +54,7 @@ func (s *scenario) loseABatchWithoutEntries() {
 	s.write(s.n1)
 	s.write(s.n1)
 	s.drop(messages("quorum.stored", "", "")) // Repair has not got round to it.
+	s.drop(messages("quorum.hold", "", ""))   // Nor has the holder the batch.
 	mend := s.drop(messages("quorum.append", "", "n3"))
 	w := s.newWriter(true)
 	w.add(checker.Batch{Entries: 1, ExpectTail: new(uint64(7))}, 0)

@@ -44,3 +44,27 @@ func TestARestoreWithoutOneMachineKeepsALogThatNoManifestNamesYet(t *testing.T) 
 		})
 	}
 }
+
+// A restore disables a log that no node remembers, so a creation is answered only once its node has saved the log's record.
+func TestALogThatWasCreatedJustBeforeTheStoreWasLostGoesOnByItself(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{}, func(s *scenario) {
+		s.readAll(s.n1)
+		for _, m := range s.machines {
+			m.node.diskDelay = 500 * time.Millisecond // Each node is still saving an earlier manifest when the log is made.
+			m.node.loop.Go(m.node.engine.Recorder.Flush)
+		}
+		s.wait(time.Millisecond)
+		for _, m := range s.machines {
+			m.node.diskDelay = 0
+		}
+		s.client = s.newClient("new")
+		s.succeed(s.create(s.task, s.n1, chain.SwapRequest{ID: 2, Layout: chain.Layout{Replicas: 3}}))
+		s.write(s.n1)
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		s.restore(nil)
+		s.soon(rebuildLimit, "the log goes on", func() bool { return s.chain().Recovery == nil })
+	})
+}

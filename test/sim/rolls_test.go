@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -151,5 +153,22 @@ func TestAStandbyLeavesAloneASuccessorThatAppearsWhileItPreparesItsOwn(t *testin
 		heard()
 		s.awaitSegment(first.Number + 2)
 		s.expect(s.chain().Open().ID == roll, "the roll's successor was ended, and the segment opened because %s", s.chain().Open().Origin.Reason)
+	})
+}
+
+// The files that a busy log writes over are on the nodes that had its earlier segments.
+func TestABusyLogRollsOnTheSameNodes(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 7, large: true, busy: true}, func(s *scenario) {
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{SegmentBytes: 5 << 20}, Nodes: []string{"n1"}}, forever))
+		w, first := s.newWriter(true), s.chain().Open()
+		for s.chain().Open().Number < first.Number+3 {
+			w.add(checker.Batch{Entries: 1}, 500<<10)
+			s.expect(w.flush(s.task, s.n1, forever), "the append got no answer")
+			open := s.chain().Open().Placement
+			s.expect(len(open.Filter(func(m loglet.Member) bool { return slices.Contains(first.Placement.Nodes(), m.Node) }).Members) == 3,
+				"the log went from %v to %v", first.Placement.Nodes(), open.Nodes())
+			s.expect(slices.Equal(open.HolderNodes(), first.Placement.HolderNodes()), "the fourth copy went from %v to %v", first.Placement.HolderNodes(), open.HolderNodes())
+		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/control/balance"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
@@ -50,8 +51,12 @@ type setting struct {
 	relaying, busy bool
 	// timed is set for a scenario that counts fsyncs.
 	timed bool
+	// memos is set if the machines keep them. A node that is killed then finds its own, and one that loses power does not.
+	memos bool
 	// commit is the log's commit rule, if the scenario is about one.
 	commit string
+	// version is the cluster version to start at, if not the newest.
+	version version.Version
 	// firstSeed is for a scenario that is known to go otherwise with later seeds.
 	firstSeed uint64
 }
@@ -60,11 +65,11 @@ type setting struct {
 func withoutWitnesses(nodes int) setting { return setting{nodes: nodes, zones: 3, lopsided: true} }
 
 // tell runs a script with several seeds, which vary its timing. If the setting names no commit rule,
-// and has enough nodes for the rules to differ, it does so under the default and then under the fast rule.
+// and has enough nodes for the rules to differ, it does so under the default and then under the witnessed rule.
 func tell(t *testing.T, in setting, script func(*scenario)) {
 	t.Helper()
 	if tellUnder(t, in, script); in.commit == "" && in.nodes >= 5 {
-		in.commit = api.CommitFast
+		in.commit = api.CommitWitnessed
 		tellUnder(t, in, script)
 	}
 }
@@ -77,7 +82,7 @@ func tellUnder(t *testing.T, in setting, script func(*scenario)) {
 	}
 	p := plan{
 		Nodes: max(3, in.nodes), Zones: in.zones, Lopsided: in.lopsided, Limits: in.limits, Latency: 300 * time.Microsecond, DiskLatency: time.Millisecond,
-		Relaying: in.relaying, Upkeep: in.upkeep, Balance: in.balance, Vouching: true, Scrutiny: 1,
+		Relaying: in.relaying, Upkeep: in.upkeep, Balance: in.balance, Vouching: true, Memos: in.memos, Scrutiny: 1, InitialVersion: in.version,
 	}
 	if in.busy {
 		p.Scrutiny = 0.02 // Each check reads the whole segment, and these scenarios have thousands of commits.

@@ -27,6 +27,8 @@ type dossier struct {
 	batches   []batch.Batch
 	committed loglet.Offset
 	tails     []loglet.Offset // that seals returned
+	// uncommitted are the batches in flight, and uncovered some that have committed without witnesses.
+	uncommitted, uncovered []sentBatch
 	// withoutFiles is set if the replicas make their files only at the first write.
 	withoutFiles bool
 	// While the sequencer of a successor is voting, what its loglet commits is only held: it may never take it.
@@ -130,6 +132,13 @@ func (s spy) Find(t *loop.Task, p loglet.Placement, q loglet.Query) (loglet.Exce
 	return e, err
 }
 
+func (s spy) Sift(t *loop.Task, p loglet.Placement, q loglet.TagQuery) ([]loglet.Run, error) {
+	if sifter, ok := s.Loglet.(loglet.Sifter); ok {
+		return sifter.Sift(t, p, q)
+	}
+	return nil, errors.ErrUnsupported
+}
+
 func (s spy) ReadLent(t *loop.Task, p loglet.Placement, r loglet.Range) ([][]byte, buffer.Refs, error) {
 	return batch.Borrow(t, s.Loglet, p, r)
 }
@@ -171,7 +180,7 @@ func (s spy) SealAndTell(t *loop.Task, p loglet.Placement, tell func(loglet.Offs
 	tail, err := seal(t, p)
 	w.tracef(Calls, s.p.name, "seal: tail %d, error %v", tail, err)
 	w.reachIf(SealFailed, err != nil)
-	w.callOperatorIfBlank(err)
+	w.callOperatorIfBlank(p, err)
 	if err == nil && !w.audit.condemned(d) {
 		w.reachIf(TailsDiffer, len(d.tails) > 0 && !slices.Contains(d.tails, tail))
 		d.tails = append(d.tails, tail)
@@ -211,6 +220,7 @@ func (a *spiedAppender) AppendLent(lent []byte, holder *buffer.Buffer, done func
 	raw := slices.Clone(lent)
 	a.batches = append(a.batches, raw)
 	a.w.appended(raw)
+	a.w.audit.noteSent(a.dossier)
 	if len(a.batches) == 1 {
 		a.w.audit.began(a.dossier, raw)
 	}
@@ -221,6 +231,7 @@ func (a *spiedAppender) AppendLent(lent []byte, holder *buffer.Buffer, done func
 	batch.Lend(a.Appender, lent, holder, func(err error) {
 		if err == nil {
 			a.held++
+			a.w.audit.judgeCommit(a.dossier)
 			a.w.audit.checkSeals(a.dossier)
 			a.w.audit.takeHeld(a.dossier)
 		}

@@ -197,6 +197,23 @@ func TestALostServerOrReplicaCostsReadersLessThan100ms(t *testing.T) {
 	}
 }
 
+func TestANodeThatComesBackServesStripesOnlyOnceItHasSettled(t *testing.T) {
+	t.Parallel()
+	tell(t, nineBusyNodes, func(s *scenario) {
+		b := s.busy(12)
+		defer b.stop()
+		resume := s.pause(s.machine("n9"))
+		s.wait(5 * time.Second)
+		resume()
+		s.wait(200 * time.Millisecond)
+		times := b.sent(time.Second)["n9"]
+		s.expect(times < 0.1, "it sends each byte %.2f times as it comes back", times)
+		s.wait(5 * time.Second)
+		times = b.sent(time.Second)["n9"]
+		s.expect(times > 1.5, "it later sends each byte only %.2f times", times)
+	})
+}
+
 // Each of the two nodes without a copy is up, and would be the readers' only choice beside the other.
 func TestReadersTurnToTheReplicasWhileTheSequencerIsCutFromTheOtherNodes(t *testing.T) {
 	t.Parallel()

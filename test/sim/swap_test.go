@@ -90,3 +90,14 @@ func TestADeletionSealsNothingIfTheStoreFillsWhileItWaitsForTheStandby(t *testin
 		s.write(s.n3)
 	})
 }
+
+// Only on a simulated clock is every node sure to be healthy. A segment rightly leaves out one that has just been late.
+func TestASwapToStripesUsesEveryHealthyNode(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.write(s.n1)
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: chain.Layout{Protocol: "striped", Stripes: 3}, Nodes: []string{"n4"}}, forever))
+		open := s.chain().Open()
+		s.expect(open.Sequencer == "n4" && len(open.Placement.Nodes()) == 5, "the swap opened %+v", open)
+	})
+}

@@ -57,7 +57,7 @@ func TestTwoOlderDisksAndAnAbsentNodeLoseNoEntryAfterAPowerCut(t *testing.T) {
 			quick, replicas := strings.Fields(names), strings.Fields(in.replicas)
 			for _, absent := range quick {
 				t.Run(fmt.Sprint(name, quick, " without ", absent), func(t *testing.T) {
-					tellUnder(t, setting{nodes: in.nodes, replicas: len(replicas), large: true}, func(s *scenario) {
+					tell(t, setting{nodes: in.nodes, replicas: len(replicas), large: true}, func(s *scenario) {
 						layout := chain.Layout{Protocol: in.protocol, Replicas: len(replicas)}
 						s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Layout: layout, Nodes: replicas, Pin: new(true)}, forever))
 						s.keepInUse()

@@ -41,7 +41,7 @@ func (w *world) traceMessage(m *message, fate string) {
 	_, _, _, body := m.frame.Parse()
 	text, err := cbor.Diagnose(body)
 	if err != nil {
-		text = string(body)
+		text = fmt.Sprintf("%q", body)
 	}
 	if len(m.frame.Blobs) > 0 {
 		text += fmt.Sprintf(" +%d", len(m.frame.Blobs))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -35,6 +34,9 @@ func (l *workload) start() {
 	}
 	for range 1 + l.IntN(2) {
 		l.followers = append(l.followers, l.follow(l.anyMachine()))
+	}
+	if l.plan.Tags {
+		l.startTags()
 	}
 	if l.plan.Stripes {
 		for range 1 + l.IntN(3) {
@@ -86,8 +88,11 @@ func (w *world) drawSwapRequest() chain.SwapRequest {
 	for _, i := range w.Perm(len(w.machines))[:w.IntN(3)] {
 		request.Nodes = append(request.Nodes, w.machines[i].name)
 	}
-	if len(w.plan.CommitRules) > 0 && w.plan.InitialVersion != version.V1 {
+	if len(w.plan.CommitRules) > 0 {
 		request.Commit = pick(w.dice, w.plan.CommitRules...)
+	}
+	if w.plan.Compress {
+		request.Compress = pick(w.dice, api.CompressZstd, api.CompressZstd, api.CompressZstd, api.CompressNone)
 	}
 	request.Pin = new(len(request.Nodes) > 0 && w.chance(0.3))
 	return request

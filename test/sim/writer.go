@@ -68,6 +68,7 @@ func (w *writer) add(b checker.Batch, entryBytes int) *appending {
 	w.token.Sequence++
 	r := &a.record
 	r.Count, r.Entries, r.Fence = b.Entries, batch.PackEntries(w.record.Entries(a.id, b.Entries, entryBytes)), b.Fence
+	r.Tags = batch.PackTags(w.record.Tags(a.id, b.Entries))
 	if b.ExpectTail != nil {
 		r.Conditional, r.ExpectTail = true, batch.Position(*b.ExpectTail)
 	}
@@ -166,7 +167,14 @@ func (w *writer) mayHaveFailedUnremembered(a *appending) bool {
 // reuse sends other bytes under the token of an append that has used it up.
 func (w *writer) reuse(t *loop.Task, m *machine, timeout time.Duration, a *appending) (err error) {
 	began, record := w.now, a.record
-	record.Count, record.Entries = 1, batch.PackEntries([][]byte{[]byte("other bytes")})
+	switch other := [][]byte{[]byte("other bytes")}; {
+	case len(record.Tags) == 0:
+		record.Count, record.Entries = 1, batch.PackEntries(other)
+	case a.id%2 == 0: // The same entries, but for other shards.
+		record.Tags = nil
+	default:
+		record.Entries = batch.PackEntries(slices.Repeat(other, record.Count))
+	}
 	record.Sign()
 	w.submit(t, m, timeout, []batch.Record{record}, func(_ int, answer dedup.Answer, failure error) {
 		err = failure
@@ -190,7 +198,7 @@ func (c *client) deliver(t *loop.Task, m *machine, timeout time.Duration, record
 	_, err := askLog(t, c, m, timeout, func(t *loop.Task, n *node, log *virtuallog.Log) (any, error) {
 		var news loop.Signal
 		out := 0
-		account := n.engine.Gateway.Credit.Stream(c.name, nil)
+		account := n.engine.Gateway.Credit.Patient(c.name, nil)
 		defer account.Close()
 		var refusal error
 		size := 1 + c.IntN(max(2, len(records)/4))

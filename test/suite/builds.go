@@ -44,7 +44,7 @@ func (p *planner) programPath(t goTest, m mode) string {
 func (p *planner) toolsOf(dir string) []*job {
 	switch dir {
 	case "test/conformance":
-		return []*job{p.python(), p.rustDriver()}
+		return []*job{p.python(), p.rustDriver(), p.javaDriver()}
 	case "test/e2e", "configdb", "internal/harness/localcluster", "internal/harness/verify":
 		return []*job{p.build("tools", cost{seconds: 60, cores: float64(p.cores) / 6, megabytes: 3000}, nil, nil, "make", "--no-print-directory", "go-tools")}
 	}
@@ -57,4 +57,8 @@ func (p *planner) python() *job {
 
 func (p *planner) rustDriver() *job {
 	return p.build("rust driver", cost{seconds: 60, cores: float64(p.cores) / 8, megabytes: 3000}, nil, nil, "clients/rust/check.sh", "driver")
+}
+
+func (p *planner) javaDriver() *job {
+	return p.build("java driver", cost{seconds: 40, cores: 1.5, megabytes: 1000}, nil, nil, "clients/java/check.sh", "driver")
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // modules are those with tests. All but the first have dependencies that the binary does without.
-var modules = []string{".", "test", "replica/raftfsm", "examples/pebblekv", "examples/raftloglet", "tools/squeezefs"}
+var modules = []string{".", "test", "examples/pebblekv", "examples/raftloglet", "tools/squeezefs"}
 
 // simulated are the packages whose tests all run on a simulated clock.
 var simulated = []string{"test/sim", "internal/control/repair", "internal/cluster/health", "internal/log/virtuallog", "internal/flow/headroom"}
@@ -17,10 +17,16 @@ var simulated = []string{"test/sim", "internal/control/repair", "internal/cluste
 // floods are the files of test/e2e whose greedy clients run under the race detector.
 var floods = []string{"flood_test.go", "greed_test.go"}
 
+// verifying are the tests that put real nodes through many of package verify's faults and floods.
+var verifying = []string{
+	"internal/harness/verify TestAClusterKeepsItsPromisesThroughFaults",
+	"test/e2e TestEveryKindOfFaultHasATurn",
+}
+
 // underLoad are the other tests that fault a loaded cluster, and bound how long it takes to serve again.
 var underLoad = []string{
-	"internal/harness/verify TestAClusterKeepsItsPromisesThroughFaults",
 	"internal/harness/verify TestAGreedyNeighbourStopsNobody",
+	"internal/loglets/quorum TestConformance",
 	"replica TestChaos",
 }
 
@@ -97,7 +103,7 @@ func (p *planner) addModule(module string, tools bool) error {
 		switch {
 		case !raced && t.dir == "test/e2e":
 			j.tiers = load
-			if j.class != lone {
+			if j.class == ordinary {
 				j.class = bounded
 			}
 		case slices.Contains(essential, t.dir+" "+t.name), mayBeLight(t) && j.cost.isLight():
@@ -120,7 +126,7 @@ func isFlood(t goTest) bool { return t.dir == "test/e2e" && slices.Contains(floo
 
 // isBounded includes each test of test/e2e that does not call t.Parallel, for 'go test' runs it by itself.
 func isBounded(t goTest) bool {
-	return isFlood(t) || t.dir == "test/e2e" && !t.parallel || slices.Contains(underLoad, t.dir+" "+t.name)
+	return isFlood(t) || t.dir == "test/e2e" && !t.parallel || slices.Contains(slices.Concat(verifying, underLoad), t.dir+" "+t.name)
 }
 
 // mayBeLight leaves out what a small machine could fail, and the modules with more to download.
@@ -142,6 +148,8 @@ func (p *planner) addTest(label string, t goTest, m mode, tools bool) *job {
 		j.class, j.env = computing, []string{fmt.Sprint("GOMAXPROCS=", min(p.cores, 4))}
 	case t.alone:
 		j.class = lone
+	case slices.Contains(verifying, t.dir+" "+t.name):
+		j.class = bursty
 	case isBounded(t):
 		j.class = bounded
 	case t.dir == "test/conformance":
@@ -160,7 +168,7 @@ func (p *planner) add(j *job) *job {
 	return j
 }
 
-// addOtherChecks adds the linters, the models, and the Python and Rust clients.
+// addOtherChecks adds the linters, the models, and the Python, Rust and Java clients.
 func (p *planner) addOtherChecks() error {
 	check := func(name string, c class, needs []*job, command ...string) *job {
 		return p.add(&job{name: name, dir: ".", tiers: full, class: c, needs: needs, command: command})
@@ -173,6 +181,8 @@ func (p *planner) addOtherChecks() error {
 	release := p.build("bin/switchyard", cost{seconds: 30, cores: 4, megabytes: 2000}, []*job{p.compiled(plain)}, nil, "make", "--no-print-directory", "build")
 	rust := p.build("and lint rust", cost{seconds: 100, cores: 3, megabytes: 3000}, []*job{p.rustDriver()}, nil, "clients/rust/check.sh", "build")
 	check("rust tests", ordinary, []*job{rust, release}, "clients/rust/check.sh", "test")
+	java := p.build("and lint java", cost{seconds: 40, cores: 1.5, megabytes: 1000}, []*job{p.javaDriver()}, nil, "clients/java/check.sh", "build")
+	check("java tests", ordinary, []*job{java, release}, "clients/java/check.sh", "test")
 	files, err := pythonTests()
 	if err != nil {
 		return err

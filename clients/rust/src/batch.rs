@@ -8,6 +8,9 @@ use crate::{Error, Result, Term, api::error::Code};
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
 /// How many entries one batch may have.
 pub const MAX_BATCH_ENTRIES: usize = 8192;
+pub(crate) const TAG_BYTES: usize = 8;
+/// So many of a batch's tags do not count towards its size.
+const FREE_TAGS: usize = 4096;
 
 /// Entries that get consecutive positions, all of them or none, and the conditions on that.
 ///
@@ -17,6 +20,7 @@ pub const MAX_BATCH_ENTRIES: usize = 8192;
 pub struct Batch {
     pub(crate) entries: Vec<Bytes>,
     pub(crate) conditions: Conditions,
+    pub(crate) tags: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -29,7 +33,18 @@ pub(crate) struct Conditions {
 impl Batch {
     /// A batch of these entries, with no condition.
     pub fn new(entries: impl IntoIterator<Item: Into<Bytes>>) -> Self {
-        Self { entries: entries.into_iter().map(Into::into).collect(), conditions: Conditions::default() }
+        Self { entries: entries.into_iter().map(Into::into).collect(), ..Self::default() }
+    }
+
+    /// Gives each entry a tag, by which readers can choose it: see [`Read::tags`](crate::Read::tags). Without this, all
+    /// are 0. The batch is `Invalid` unless there is one for each entry.
+    pub fn tags(mut self, tags: impl IntoIterator<Item = u64>) -> Self {
+        self.tags = tags.into_iter().collect();
+        self
+    }
+
+    pub(crate) fn has_tags(&self) -> bool {
+        self.tags.iter().any(|&tag| tag != 0)
     }
 
     /// Lands the batch at this position or not at all.
@@ -56,9 +71,14 @@ impl Batch {
     /// Returns how many bytes the entries have, unless the batch is over a limit.
     pub(crate) fn checked_size(&self) -> Result<usize> {
         let (count, size) = (self.entries.len(), self.entries.iter().map(Bytes::len).sum());
-        if size > MAX_BATCH_BYTES || count > MAX_BATCH_ENTRIES {
+        if !self.tags.is_empty() && self.tags.len() != count {
+            let message = format!("{count} entries cannot have {} tags: give one for each, or none", self.tags.len());
+            return Err(Error::new(Code::Invalid, message));
+        }
+        let with_tags = size + if self.has_tags() { count.saturating_sub(FREE_TAGS) * TAG_BYTES } else { 0 };
+        if with_tags > MAX_BATCH_BYTES || count > MAX_BATCH_ENTRIES {
             let limit = format!("{MAX_BATCH_ENTRIES} entries and {MAX_BATCH_BYTES} bytes");
-            let message = format!("a batch of {count} entries and {size} bytes is over the limit of {limit}");
+            let message = format!("a batch of {count} entries and {with_tags} bytes is over the limit of {limit}");
             return Err(Error::new(Code::TooLarge, message));
         }
         Ok(size)

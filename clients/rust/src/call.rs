@@ -36,7 +36,7 @@ impl Router {
         loop {
             let connection = self.acquire().await?;
             let answer = Box::pin(attempt(connection.channel.clone())); // This keeps the callers' futures small.
-            match connection.response(retry.stretched(owed_after), async { Ok(answer.await?) }).await {
+            match connection.answer(retry.stretched(owed_after), async { Ok(answer.await?) }).await {
                 Ok(answer) => {
                     connection.hear(None);
                     retry.succeeded(Duration::ZERO);

@@ -19,8 +19,8 @@ use hyper_util::rt::TokioIo;
 use tokio::{
     net::{TcpStream, lookup_host},
     select,
-    sync::{mpsc, watch},
-    time::{Instant, sleep_until},
+    sync::{Notify, mpsc, watch},
+    time::{Instant, sleep_until, timeout_at},
 };
 use tokio_rustls::rustls::{self, pki_types::ServerName};
 use tokio_stream::wrappers::ReceiverStream;
@@ -38,6 +38,7 @@ use crate::{
     Error, Result,
     api::{self, admin_client::AdminClient, error::Code, log_client::LogClient},
     nodes::Nodes,
+    turn::Turn,
 };
 
 /// How long a node may owe a response before the client asks its spare. Keepalives come each second.
@@ -121,6 +122,11 @@ pub(crate) struct Connection {
     pub channel: Channel,
     pub suspicion: watch::Sender<Option<Suspicion>>,
     hearing: Mutex<Hearing>,
+    /// It is set while the router waits to make a spare, and a call whose answer is overdue ends that wait.
+    turn: Mutex<Option<Turn>>,
+    overdue: Notify,
+    /// Each call in [`Connection::answer`] holds a clone.
+    answers_owed: Arc<()>,
     why_left: OnceLock<Error>,
     left: CancellationToken,
     tasks: DropGuard,
@@ -151,10 +157,44 @@ impl Connection {
             channel: Channel { sender, nodes: nodes.clone(), node },
             suspicion: watch::Sender::new(None),
             hearing: Mutex::default(),
+            turn: Mutex::default(),
+            overdue: Notify::new(),
+            answers_owed: Arc::default(),
             why_left: OnceLock::new(),
             left,
             tasks: guard,
         })
+    }
+
+    /// Is [`Self::response`] for one that the node has no reason to put off. If that is overdue, so is the turn.
+    pub async fn answer<T>(&self, owed_after: Duration, answer: impl Future<Output = Result<T>>) -> Result<T> {
+        let (mut answer, began) = (pin!(self.response(owed_after, answer)), Instant::now());
+        let _owed = self.answers_owed.clone();
+        let early = self.turn.lock().unwrap().as_ref().and_then(|turn| turn.early(began));
+        let answer = select! {
+            biased;
+            answer = &mut answer => answer,
+            () = async { sleep_until(early.unwrap_or(began)).await }, if early.is_some() => {
+                self.overdue.notify_waiters();
+                answer.await
+            }
+        };
+        if let Some(turn) = &mut *self.turn.lock().unwrap() {
+            turn.answered(began);
+        }
+        answer
+    }
+
+    pub fn owes_answer(&self) -> bool {
+        Arc::strong_count(&self.answers_owed) > 1
+    }
+
+    /// Waits until a [`Turn`] is due, or an answer is overdue.
+    pub async fn await_turn(&self, opens: Instant, due: Instant) {
+        let overdue = self.overdue.notified();
+        *self.turn.lock().unwrap() = Some(Turn::new(opens, due));
+        let _ = timeout_at(due, overdue).await;
+        *self.turn.lock().unwrap() = None;
     }
 
     /// Waits for a response, until the client leaves the node. If the node is silent for long, the router is told.

@@ -123,6 +123,13 @@ impl Error {
         api::Error { code: code.into(), message: message.to_string(), ..Default::default() }.into()
     }
 
+    pub(crate) fn too_old_for_tags() -> Self {
+        Self::new(
+            Code::Invalid,
+            "tags need cluster version 4: upgrade every node, and run 'switchyard upgrade confirm'",
+        )
+    }
+
     pub(crate) fn unknown(message: impl fmt::Display) -> Self {
         Self::new(Code::Unknown, message)
     }

@@ -12,10 +12,12 @@ mod credentials;
 mod error;
 mod log;
 mod nodes;
+mod pieces;
 mod read;
 mod retry;
 mod router;
 mod terms;
+mod turn;
 mod writer;
 
 pub use batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES};
@@ -24,7 +26,7 @@ pub use client::{Client, ClientBuilder};
 pub use connection::Channel;
 pub use error::{Error, ErrorKind, Result};
 pub use log::{Log, Term};
-pub use read::{Entry, Read, Reader};
+pub use read::{Entry, Progress, Read, Reader, Step};
 pub use tokio_rustls::rustls;
 pub use writer::{Receipt, Writer, WriterOptions};
 

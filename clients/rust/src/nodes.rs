@@ -13,6 +13,8 @@ use crate::{Error, api::WatchNodeResponse, credentials::AccessToken};
 
 /// How long a node that has failed is not connected to by choice.
 const FORGIVE_AFTER: Duration = Duration::from_secs(2);
+/// A handshake costs as much as ten appends, so the first eighth of the spread is left to those that a failover held up.
+pub(crate) const BACKLOG_SHARE: u32 = 8;
 
 /// How long the endpoints are left alone once they have been asked who they are.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
@@ -207,12 +209,16 @@ impl Nodes {
         self.known.lock().unwrap().spread
     }
 
+    /// A node that has just started has no clients yet, though the fleet is as large as ever. So one response can
+    /// lower the spread only a little.
     pub fn set_spread(&self, spread: Duration) {
-        self.known.lock().unwrap().spread = spread;
+        let known = &mut self.known.lock().unwrap().spread;
+        *known = spread.max(*known * 7 / 8);
     }
 
     pub fn random_spread(&self) -> Duration {
-        self.spread().mul_f64(fastrand::f64())
+        let spread = self.spread();
+        spread - (spread - spread / BACKLOG_SHARE).mul_f64(fastrand::f64())
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{
     Error, Result,
     api::{WatchNodeResponse, error::Code},
     connection::{Connection, SILENCE, SILENT, STALL, Watch},
-    nodes::Nodes,
+    nodes::{BACKLOG_SHARE, Nodes},
     retry::{Budget, jitter},
 };
 
@@ -36,10 +36,16 @@ const MAX_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECT_PAUSE: Duration = Duration::from_secs(1);
 /// A long connection attempt that is still silent after this has other nodes tried beside it.
 const OVERDUE_AFTER: Duration = Duration::from_millis(2500);
+/// After so many failed attempts, it is likelier that the whole cluster is down than that each of those nodes is.
+const WIDE_ATTEMPTS: u32 = 3;
+/// In a large fleet, an attempt for a spare has up to this much longer, since the handshakes queue.
+const MAX_HANDSHAKE_QUEUE: Duration = Duration::from_secs(3);
 /// This leaves some of the 4,096 that a node allows for the other calls.
 const MAX_STREAMS: usize = 4000;
 
 const LOST: &str = "the other nodes have lost the node, or it is stopping";
+/// This begins the remedy in a node's error, if no node will serve until an operator acts.
+const NEEDS_OPERATOR: &str = "an operator is needed: ";
 const CUT_OFF: &str = "the node is starting, or is cut off from the others";
 
 /// The calls' side of the router. Dropping it closes the connections.
@@ -105,7 +111,10 @@ impl Router {
     }
 
     pub fn gave_up(&self, began: Instant) -> Error {
-        let hint = self.nodes.failure_since(began).map(|failure| format!("; the last failure was at {failure}"));
+        let hint = self.nodes.failure_since(began).map(|failure| match failure.find(NEEDS_OPERATOR) {
+            Some(at) => format!("; {}", failure[at..].split("; before that at ").next().unwrap_or_default()),
+            None => format!("; the last failure was at {failure}"),
+        });
         Error::unknown(format!("no answer in time{}", hint.unwrap_or_default()))
     }
 }
@@ -133,6 +142,7 @@ struct Steering {
 struct Outage {
     began: Instant,
     last_attempt: Instant,
+    attempts: u32,
 }
 
 impl Steering {
@@ -143,8 +153,7 @@ impl Steering {
                 None => {
                     let link = self.connect().await;
                     let backlog = link.watch.as_ref().map_or(0, |watch| watch.said.handshake_backlog_ms);
-                    let wait = Duration::from_millis(2 * u64::from(backlog)).min(MAX_BACKLOG_WAIT);
-                    self.no_spare_until = Instant::now() + jitter(wait);
+                    self.no_spare_until = Instant::now() + self.spare_delay(Duration::from_millis(backlog.into()));
                     link
                 }
             };
@@ -169,6 +178,18 @@ impl Steering {
         }
     }
 
+    /// How long a client that has just connected leaves the handshakes to those that have no connection.
+    ///
+    /// The spread allows for the spares of two nodes' clients. After an outage of every node, all clients need one.
+    fn spare_delay(&self, handshake_backlog: Duration) -> Duration {
+        let delay = jitter((2 * handshake_backlog).min(MAX_BACKLOG_WAIT));
+        if self.outage.is_none_or(|outage| outage.attempts <= WIDE_ATTEMPTS) {
+            return delay;
+        }
+        let spreads = 2.0 + fastrand::f64() * self.nodes.endpoints.len() as f64 / 2.0;
+        delay.max(self.nodes.spread().mul_f64(spreads).min(MAX_BACKLOG_WAIT))
+    }
+
     /// Tries the nodes in turn while any call waits. Any node will do, since a call may be what mends the cluster.
     async fn connect(&mut self) -> Link {
         let mut overdue = None;
@@ -188,7 +209,7 @@ impl Steering {
         let mut suspicion = active.suspicion.subscribe();
         loop {
             select! {
-                () = self.keep_spare(active.node, greeting) => return LOST,
+                () = self.keep_spare(active, greeting) => return LOST,
                 _ = suspicion.wait_for(Option::is_some) => {}
             }
             select! {
@@ -200,7 +221,7 @@ impl Steering {
     }
 
     /// Returns once a spare says that the active node is lost.
-    async fn keep_spare(&mut self, active: usize, greeting: &WatchNodeResponse) {
+    async fn keep_spare(&mut self, active: &Connection, greeting: &WatchNodeResponse) {
         let mut pause = LINGER;
         loop {
             // A search, or a load balancer, may have come round to the active node, which never says that it is lost.
@@ -210,19 +231,32 @@ impl Steering {
                 self.nodes.blame(connection.node, &why);
                 (self.spare, pause) = (None, LINGER);
             }
-            let held = self.no_spare_until.saturating_duration_since(Instant::now());
-            sleep(jitter(pause).max(held) + self.nodes.random_spread()).await;
+            let from = self.no_spare_until.max(Instant::now() + jitter(pause));
+            active.await_turn(from + self.nodes.spread() / BACKLOG_SHARE, from + self.nodes.random_spread()).await;
             pause = (2 * pause).min(MAX_SPARE_PAUSE + 10 * self.nodes.spread());
-            let Some(node) = self.nodes.spare_for(active, &greeting.endpoints, &greeting.same_zone) else { continue };
-            let limit = (CONNECT_TIMEOUT + pause).min(MAX_CONNECT_TIMEOUT);
-            match attempt(&self.nodes, node, &greeting.node, limit).await.1 {
-                Ok(Link { connection, watch: Some(watch) }) if watch.said.serving => {
-                    self.spare = Some((connection, watch));
-                }
-                Ok(_) => self.nodes.blame(node, &Error::unknown(CUT_OFF)),
-                Err(why) => self.nodes.blame(node, &why),
+            let limit =
+                (CONNECT_TIMEOUT + pause + self.nodes.spread().min(MAX_HANDSHAKE_QUEUE)).min(MAX_CONNECT_TIMEOUT);
+            self.spare = self.try_spare(active.node, greeting, limit).await;
+            // The next turn is too far off for a call that is waiting, so one more node is tried.
+            if self.spare.is_none() && active.owes_answer() {
+                self.spare = self.try_spare(active.node, greeting, limit).await;
             }
         }
+    }
+
+    async fn try_spare(
+        &mut self,
+        active: usize,
+        greeting: &WatchNodeResponse,
+        limit: Duration,
+    ) -> Option<(Connection, Watch)> {
+        let node = self.nodes.spare_for(active, &greeting.endpoints, &greeting.same_zone)?;
+        match attempt(&self.nodes, node, &greeting.node, limit).await.1 {
+            Ok(Link { connection, watch: Some(watch) }) if watch.said.serving => return Some((connection, watch)),
+            Ok(_) => self.nodes.blame(node, &Error::unknown(CUT_OFF)),
+            Err(why) => self.nodes.blame(node, &why),
+        }
+        None
     }
 
     /// Asks the spare, and then the nodes in turn, until one does better than the active node or the suspicion lapses.
@@ -274,7 +308,9 @@ impl Steering {
     async fn ask_spare(&mut self) -> bool {
         let Some((connection, watch)) = &mut self.spare else { return false };
         watch.ask();
-        let limit = SPARE_TIMEOUT + (3 * self.nodes.spread()).min(MAX_SEARCH_SPREAD).mul_f64(fastrand::f64());
+        // This is seldom in the first half, so that a cluster which was paused wakes to few connections.
+        let share = fastrand::f64().cbrt();
+        let limit = SPARE_TIMEOUT + (3 * self.nodes.spread()).min(MAX_SEARCH_SPREAD).mul_f64(share);
         match timeout(limit, watch.listen()).await {
             Ok(Ok(())) => return true,
             Ok(Err(why)) => {
@@ -293,13 +329,19 @@ impl Steering {
     async fn try_next(&mut self, watched: &str, among: &[String], overdue: &mut Option<Attempt>) -> Option<Link> {
         let outage = self.outage.filter(|outage| outage.last_attempt.elapsed() <= MAX_CONNECT_TIMEOUT + GRACE);
         let began = outage.map_or_else(Instant::now, |outage| outage.began);
+        let attempts = outage.map_or(1, |outage| outage.attempts + 1);
+        // When a large fleet connects all at once, its attempts keep the nodes from starting, and then queue for their
+        // handshakes. So they are fewer, and wait longer.
+        let crowd = if attempts > WIDE_ATTEMPTS { self.nodes.spread() } else { Duration::ZERO };
         if let Some(outage) = outage {
-            let pause = (began.elapsed() / 2).min(MAX_CONNECT_PAUSE + self.nodes.spread());
-            sleep_until(outage.last_attempt + jitter(pause)).await;
+            let pause = jitter((began.elapsed() / 2).min(MAX_CONNECT_PAUSE + self.nodes.spread()));
+            let least = (crowd / 4).min(2 * MAX_CONNECT_PAUSE).mul_f64(fastrand::f64());
+            sleep_until(outage.last_attempt + pause.max(least)).await;
         }
-        self.outage = Some(Outage { began, last_attempt: Instant::now() });
+        self.outage = Some(Outage { began, last_attempt: Instant::now(), attempts });
         let longest = if overdue.is_some() { OVERDUE_AFTER } else { MAX_CONNECT_TIMEOUT };
-        let (node, limit) = (self.nodes.next(among), began.elapsed().clamp(CONNECT_TIMEOUT, longest));
+        let limit = began.elapsed().max(crowd.min(2 * OVERDUE_AFTER)).clamp(CONNECT_TIMEOUT, longest);
+        let node = self.nodes.next(among);
         let mut latest = attempt(&self.nodes, node, watched, limit);
         let (node, outcome) = select! {
             ended = &mut latest => ended,

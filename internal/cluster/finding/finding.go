@@ -105,10 +105,3 @@ func fill(format string, facts []any) string {
 	}
 	return strings.ReplaceAll(fmt.Sprintf(format, facts...), "\n", "; ")
 }
-
-// FromOlderBuild wraps a line from a node of 110b5a70, which gives no codes. The line includes its advice.
-func FromOlderBuild(depth Depth, line string) Finding {
-	f := olderBuild.With(line)
-	f.Depth = depth
-	return f
-}

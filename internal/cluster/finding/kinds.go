@@ -121,6 +121,12 @@ var (
 	MoveUnconfirmed = kind("DISK_UNVERIFIED", Fault, Node,
 		heldBack,
 		"start the nodes that are down; if most have moved, power off the old machine for good, and then: switchyard node vouch %[1]s")
+	VouchNeeded = kind("VOUCH_NEEDED", Cause, Cluster,
+		"%[1]s restarted, and only %[2]s could rule out an older disk",
+		"bring back %[2]s, or if no disk was put back, run 'switchyard node vouch --all%[3]s'")
+	WitnessUnused = kind("WITNESS_UNUSED", Risk, Node,
+		"the witness %[1]s has no vote, because the loss of one zone would then take two of four voters",
+		"give it a zone of its own, or add a second witness in another zone")
 	WitnessesChanging = kind("WITNESSES_MISSING", Symptom, Node,
 		"%[1]s is still changing the nodes that keep its count",
 		"wait for that, and bring back any node that is down")
@@ -235,9 +241,6 @@ var (
 	ReadFailing = kind("READ_FAILING", Symptom, Log,
 		"%[2]s cannot read log %[1]q at position %[3]d (%[4]v)",
 		"bring back the nodes that hold it, or mend its archive")
-	FastRule = kind("FAST_COMMIT", Risk, Log,
-		"log %[1]q has the fast commit rule, so it can lose entries if two disks lose their last writes together",
-		"unless you accept that, run 'switchyard swap %[1]s --commit witnessed'", storeDown)
 	PinRetired = kind("PIN_UNMET", Risk, Log,
 		"log %[1]q is pinned to %[2]s, which takes no segments any more",
 		"choose other nodes with 'switchyard swap %[1]s --nodes NODES --pin'", storeDown)
@@ -452,13 +455,7 @@ var (
 	UpgradeCutShort = kind("UPGRADE_UNCONFIRMED", Risk, Cluster,
 		"the cluster version is %[1]d, but a confirmation was cut short, so some nodes refuse older builds already",
 		"run the new build on every node, and repeat 'switchyard upgrade confirm'")
-	BuildTooOld = kind("BUILD_TOO_OLD", Cause, Node,
-		"node %[1]s runs 0.1.0, which cannot serve beside this build",
-		"stop it, and upgrade it")
 	AddingChecksums = kind("STORE_UPGRADING", Symptom, Cluster,
 		"metadata that 0.1.0 wrote is being given checksums",
 		"wait for that, and bring back any node that is down")
-	olderBuild = kind("UNCODED", Fault, Cluster,
-		"%[1]s",
-		"")
 )

@@ -40,7 +40,7 @@ func codes() (all []string) {
 
 func TestTheRunbooksHaveOneEntryForEachCode(t *testing.T) {
 	assert.ElementsMatch(t, codes(), matches(t, `(?m)^#+ ([A-Z_]+)$`, "docs/runbooks.md"))
-	assert.ElementsMatch(t, codes(), matches(t, `(?m)^#+ ([A-Z_]+)\n\n- \*\*You see:\*\* .+\n- \*\*It means:\*\* .+\n- \*\*Do this:\*\* `, "docs/runbooks.md"))
+	assert.ElementsMatch(t, codes(), matches(t, `(?m)^#+ ([A-Z_]+)\n\n[A-Z].+\.\n\n\*\*Do this:\*\* \S`, "docs/runbooks.md"))
 }
 
 func TestEachAlertLinksToTheEntryThatTheRunbooksGiveIt(t *testing.T) {

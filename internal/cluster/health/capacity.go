@@ -39,8 +39,6 @@ const (
 	stallMemory = 2 * time.Second
 	// A node's links are lossy if they are typically stalled for more than lossyShare of the time.
 	lossyShare = 0.05
-	// A node is short of processor time if it is kept from running for more than starvedShare of the time.
-	starvedShare = 0.2
 )
 
 // A Direction is one half of a node's link.
@@ -88,15 +86,6 @@ func (l *link) timeStall(length time.Duration, stalled bool) {
 	}
 }
 
-// timePause takes note of how late a tick of this node's was.
-func (t *Table) timePause(length, late time.Duration) {
-	if late < beatEvery {
-		late = 0 // Any timer is a little late.
-	}
-	t.self.timeStall(length-late, false)
-	t.self.timeStall(late, true)
-}
-
 // stalled is the median, over this node's links, of the share of the time for which they stall.
 func (t *Table) stalled() float64 {
 	var shares []float64
@@ -113,10 +102,12 @@ func (t *Table) stalled() float64 {
 }
 
 // Lossy reports whether most of this node's links keep stalling.
-func (t *Table) Lossy() bool { return t.stalled() > lossyShare }
-
-// Starved reports whether this node is short of processor time.
-func (t *Table) Starved() bool { return t.self.stalled > starvedShare }
+// Losses come at random, so a lull does not clear it until the stalls have halved.
+func (t *Table) Lossy() bool {
+	stalled := t.stalled()
+	t.lossy = stalled > lossyShare || t.lossy && stalled > lossyShare/2
+	return t.lossy
+}
 
 // Faster returns the first of some nodes that would carry this one's traffic much better, if this one's link is what limits it.
 // If none of them answered, the comparison has shown nothing: the questions cross the link that is in doubt.
@@ -125,10 +116,10 @@ func (t *Table) Faster(task *loop.Task, way Direction, candidates []string) (nam
 		return "", false
 	}
 	t.Quicken()
-	before, stalled := t.carried(way, ""), t.stalled()
+	before, stalled, lossy := t.carried(way, ""), t.stalled(), t.Lossy()
 	task.Sleep(testLength)
 	want := max(t.carried(way, "")-before, minTestBytes)
-	if stalled <= lossyShare {
+	if !lossy {
 		enough := max(2*want, ampleBytes)
 		own := t.carry(task, way, enough, "")
 		if own >= enough {

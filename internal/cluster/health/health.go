@@ -39,6 +39,8 @@ type Peer struct {
 	Since time.Time
 	// Returned is set if it has been down before.
 	Returned bool
+	// settled is when it has been back for as long as it was away. See [Table.Settling].
+	settled time.Time
 
 	link
 	// said is its last heartbeat. For this node itself, it is the last one sent.
@@ -51,12 +53,21 @@ type Peer struct {
 // a tenth of a second before its link is down, and those are the moments in which the backlog is sent.
 func (p *Peer) Absent() bool { return p.Lost || p.Down }
 
+// longestSettling is about how long a node that has been away takes to open its logs, or to close the connections of the clients that left it.
+const longestSettling = 2 * time.Second
+
+// Settling reports whether a node has only just come back, and is still busy with that. It lasts no longer than the node was away.
+func (t *Table) Settling(p *Peer) bool { return t.endpoint.Now().Before(p.settled) }
+
 // A Table is what a node knows of every node, itself included.
 type Table struct {
 	// LeastSilence, if set, is how long a peer may always be silent before it is suspected.
 	LeastSilence time.Duration
-	// MayRelax, if set, reports whether every node can ask the others to hurry, so that bystanders may send fewer heartbeats.
-	MayRelax func() bool
+	// Relaxes lets bystanders send fewer heartbeats, until another node asks them to hurry.
+	Relaxes bool
+
+	// lossy is the last answer of [Table.Lossy].
+	lossy bool
 
 	endpoint  *rpc.Endpoint
 	report    func() Report
@@ -73,6 +84,7 @@ type Table struct {
 	// lastBeat is when they were last sent, and lastRound the beat of idleEvery on which every peer was last pinged.
 	lastBeat, lastRound time.Time
 	pacer
+	gauges gauges
 	// due is when the next tick should run. It is zero while nothing is timed.
 	due time.Time
 	// cutOffAt is when this node lost touch with the majority, or zero. Until abstainUntil it casts no new vote.
@@ -84,6 +96,9 @@ type Table struct {
 	// typicalFsync is as of typicalAt. See [Table.Stretch].
 	typicalFsync time.Duration
 	typicalAt    time.Time
+
+	// uncontended is when this node last had no reason to call itself contended.
+	uncontended time.Time
 
 	// listed is set once the nodes are known. Until then this node would be a majority by itself.
 	listed bool

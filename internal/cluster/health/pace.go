@@ -66,12 +66,10 @@ func (t *Table) catchUpPace(now time.Time) {
 // Hurried reports whether a node's links are busy or unsteady, by its own word.
 func (p *Peer) Hurried() bool { return p.said.Hurry }
 
-func (t *Table) mayRelax() bool { return t.MayRelax != nil && t.MayRelax() }
-
 // beatPace is the time between this node's heartbeats, while it sends any.
 func (t *Table) beatPace(now time.Time) time.Duration {
 	pace := bystanderEvery
-	if now.Before(t.usedUntil) || now.Before(t.hurryUntil) || !t.mayRelax() {
+	if now.Before(t.usedUntil) || now.Before(t.hurryUntil) || !t.Relaxes {
 		pace = beatEvery
 	}
 	return max(pace, time.Duration(len(t.peers)-1)*beatCost)

@@ -11,7 +11,7 @@ import (
 func inCalmCluster(t *testing.T, body func(*cluster)) {
 	inCluster(t, func(c *cluster) {
 		for _, table := range c.nodes {
-			table.MayRelax = func() bool { return true }
+			table.Relaxes = true
 		}
 		c.Sleep(3 * useLasts)
 		body(c)

@@ -14,6 +14,12 @@ type Report struct {
 	Memory int `cbor:",omitempty"`
 	// Load is how many logs it sequences.
 	Load int
+	// Duty is the percentage of the last second or so for which its loop has had work.
+	Duty int `cbor:",omitempty"`
+	// Steal is the percentage of its machine's processor time that the host has lately withheld.
+	// Contended is set while that is high, and most nodes' is not.
+	Steal     int  `cbor:",omitempty"`
+	Contended bool `cbor:",omitempty"`
 	// TableBytes is what their deduplication tables take, and FingerprintBytes the part of it that never leaves.
 	TableBytes, FingerprintBytes int `cbor:",omitempty"`
 	// Degraded says why its disk should get no new segments, and DiskState what else follows from that.
@@ -23,7 +29,7 @@ type Report struct {
 	FailedFor, Fsync time.Duration
 	// MemberSync is how long its embedded etcd members wait for the disk just now, or zero if it runs none.
 	MemberSync time.Duration `cbor:",omitempty"`
-	// AppendP99 is the latency of its clients' appends in the last second, or zero if there were none. Repair is paced by it.
+	// AppendP99 is the latency of its clients' appends in the last second, or zero if there were none.
 	AppendP99 time.Duration `cbor:",omitempty"`
 	// Crowded says why its member of a protocol that keeps its own copies should take no more entries.
 	Crowded string `cbor:",omitempty"`
@@ -35,11 +41,13 @@ type Report struct {
 	Damaged []uint64 `cbor:",omitempty"`
 	// MemberWaits says what an operator must do before its member of the metadata store can run, in words that any caller may see.
 	MemberWaits string `cbor:",omitempty"`
+	// AwaitsVouch is set if that is only to vouch for a disk that has restarted where it was.
+	AwaitsVouch bool `cbor:",omitempty"`
 	// Draining is set once it has been told to stop, and while it is drained for maintenance.
 	Draining bool
-	// Supports is the highest cluster version that its build supports. Zero stands for version 1.
+	// Supports is the highest cluster version that its build supports.
 	Supports version.Version `cbor:",omitempty"`
-	// StrongDigests is always set, and only 110b5a70 reads it. Without it, that build's sequencers would record weaker digests during an upgrade.
+	// StrongDigests is always set. A node of 0.2.1 takes a peer without it for one of 0.1.0.
 	StrongDigests bool `cbor:",omitempty"`
 	// Clock is what its wall clock shows, in nanoseconds since 1970.
 	Clock int64
@@ -68,10 +76,11 @@ type urgent struct {
 	damaged   int
 	diskState DiskState
 	draining  bool
+	contended bool
 }
 
 func (r *Report) urgent() urgent {
-	return urgent{r.Degraded, r.Crowded, r.Swamped, len(r.Damaged), r.DiskState, r.Draining}
+	return urgent{r.Degraded, r.Crowded, r.Swamped, len(r.Damaged), r.DiskState, r.Draining, r.Contended}
 }
 
 // DiskFailedFor is how long a node that answers has had a disk that is slow, hung or dead.
@@ -87,7 +96,7 @@ func (t *Table) Refresh() { t.ping(t.self) }
 
 func (t *Table) ownReport() *Report {
 	report := t.report()
-	report.Clock = t.endpoint.Now().UnixNano()
+	report.Clock, report.Contended = t.endpoint.Now().UnixNano(), t.contended(&report)
 	if report.urgent() != t.announced {
 		t.announced = report.urgent()
 		t.endpoint.Soon(t.Announce)

@@ -9,6 +9,8 @@
 // A reader or receiver must accept the new form even while its own node still knows the old version.
 package version
 
+import "errors"
+
 // A Version is a cluster version. Zero means that it is not known, and is lower than all others.
 type Version uint32
 
@@ -22,6 +24,11 @@ const (
 	// V4 covers every format and message that was added after 0.2.1.
 	V4 Version = 4
 
+	// Oldest is the lowest version at which this build serves. It still reads all that was stored at lower ones.
+	Oldest = V3
 	// Newest is the highest version that this build supports. New and restored clusters start at it.
 	Newest = V4
 )
+
+// ErrTooOld refuses a cluster that is below [Oldest].
+var ErrTooOld = errors.New("this release needs cluster version 3: first run release 0.2.1 on every node, and its 'switchyard upgrade confirm'")

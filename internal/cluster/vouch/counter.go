@@ -10,7 +10,7 @@
 // replicas, or the members of the metadata store. So a disk is vouched for within
 // a group, once another member of every majority that it could have worked with has answered.
 // That leaves the writes since the last count that was heard. On five nodes or more, no commit rests on a bare
-// majority of those: either one more replica has synced the batch, or a quorum of witnesses keep a later count (quorum.go).
+// majority of those: either four nodes have synced the batch, or a quorum of witnesses keep a later count (quorum.go).
 //
 // [State] makes the decisions, and [Witness] runs it on a node's loop.
 package vouch

@@ -2,7 +2,6 @@ package vouch
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -94,14 +93,37 @@ func (w *Witness) Flush(t *loop.Task) error {
 
 // Publish returns once each of some nodes would refute any copy of this node's disk from before the call.
 func (w *Witness) Publish(t *loop.Task, nodes []string) error {
+	others := without(nodes, w.Name)
+	return w.PublishUntil(t, others, func(keeping []string) bool { return len(keeping) == len(others) })
+}
+
+// PublishUntil is [Witness.Publish] to other nodes, of which some may be enough.
+func (w *Witness) PublishUntil(t *loop.Task, nodes []string, enough func(keeping []string) bool) error {
 	w.state.Act()
 	if err := w.Flush(t); err != nil {
 		return err
 	}
+	var (
+		keeping  []string
+		failures []error
+		answered loop.Signal
+	)
 	request := &keepRequest{w.state.own.current(), true}
-	others := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool { return name == w.Name })
-	return loop.Each(t, others, func(t *loop.Task, _ int, name string) error {
-		_, err := keepMethod.Call(t, w.Endpoint, name, request, w.keepTimeout())
-		return err
-	})
+	for _, name := range nodes {
+		keepMethod.Go(w.Endpoint, name, request, w.keepTimeout(), func(_ *receipt, err error) {
+			if err == nil {
+				keeping = append(keeping, name)
+			} else {
+				failures = append(failures, err)
+			}
+			answered.Broadcast()
+		})
+	}
+	for !enough(keeping) {
+		if len(keeping)+len(failures) == len(nodes) {
+			return errors.Join(append(failures, errors.New("too few nodes have saved this node's count"))...)
+		}
+		answered.Wait(t)
+	}
+	return nil
 }

@@ -103,6 +103,8 @@ type State struct {
 	moved bool
 	// moves is [Config.Moves].
 	moves []Move
+	// recalled is [Config.Recalled].
+	recalled []uint64
 
 	quorum
 	acquaintance

@@ -71,6 +71,14 @@ func (w *Witness) awaitsThird(a deferredAcknowledgement) bool {
 	return awaits
 }
 
+// NextCount is [State.NextCount].
+func (w *Witness) NextCount() uint64 { return w.state.NextCount() }
+
+// Covers reports whether a count is witnessed, and by three witnesses, however many are away.
+func (w *Witness) Covers(count uint64) bool {
+	return w.state.holders(w.state.witnesses, count) >= wantedHolders && w.state.Witnessed(count)
+}
+
 func (w *Witness) step() {
 	w.steps++
 	w.releaseAcknowledgements()

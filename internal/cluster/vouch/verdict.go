@@ -49,7 +49,17 @@ func (l *State) Verdict(g Group) Verdict {
 // Vouched reports whether the disk holds all that an earlier incarnation acknowledged firmly in a copy, which is through [Witness.WhenWitnessed].
 // It may lack a batch that committed without witnesses, so its "I don't have it" counts only as one of a majority.
 func (l *State) Vouched(incarnation, copyID uint64) bool {
-	return l.ByHand() || l.Proven(incarnation) || l.HadSealed(incarnation, copyID)
+	return l.Proven(incarnation) || l.Complete(incarnation, copyID)
+}
+
+// Complete reports whether the disk holds all that an earlier incarnation acknowledged in a segment's copy, even without witnesses.
+func (l *State) Complete(incarnation, copyID uint64) bool {
+	return l.ByHand() || l.HadSealed(incarnation, copyID) || l.recalls(incarnation)
+}
+
+// recalls reports whether the memo speaks for an incarnation. It does not outweigh any node that answers.
+func (l *State) recalls(incarnation uint64) bool {
+	return slices.Contains(l.recalled, incarnation) && l.refutedBy == "" && l.untried() == "" && slices.ContainsFunc(l.nodes, l.answered)
 }
 
 // Unrefuted reports whether the disk has stood up to the counts that a group, and any other node in reach, heard

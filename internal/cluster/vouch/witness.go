@@ -60,6 +60,10 @@ type Config struct {
 	Stranded func()
 	// ByHand is what [Witness.WordOutlasts] returned for the last incarnation, if that ran in this process.
 	ByHand bool
+	// Recalled are the earlier incarnations for whose copies the machine's memo speaks, and Counted,
+	// if set, notes each count in that memo before it is told. See package memo.
+	Recalled []uint64
+	Counted  func(incarnation, count uint64)
 	// Refuted is called once, on the loop, if the disk is refuted by a node that is no rival. The node must then
 	// give it a new identity and begin a new incarnation.
 	Refuted func(why string)
@@ -98,6 +102,14 @@ func (r Record) Encode() []byte {
 	return append([]byte{format}, encoded...)
 }
 
+// Last returns the last counter of the disk, or a zero one.
+func (r Record) Last() Counter {
+	if len(r.Own) == 0 {
+		return Counter{}
+	}
+	return history(r.Own).current()
+}
+
 // Parse decodes what [Config.Save] was given. A new disk has the zero record.
 func Parse(saved []byte) (r Record, err error) {
 	if len(saved) == 0 {
@@ -131,7 +143,7 @@ func Start(t *loop.Task, e *rpc.Endpoint, config Config) (*Witness, error) {
 		w.state.BeginIdle()
 	}
 	w.state.SetMoved(config.Moved)
-	w.state.moves = config.Moves
+	w.state.moves, w.state.recalled = config.Moves, config.Recalled
 	w.followAddresses()
 	w.keepFound()
 	w.state.Restored(config.Restore)
@@ -172,6 +184,11 @@ func (w *Witness) Verdict(g Group) Verdict { return w.state.Verdict(g) }
 // Vouched is [State.Vouched].
 func (w *Witness) Vouched(incarnation, copyID uint64) bool {
 	return w.state.Vouched(incarnation, copyID)
+}
+
+// Complete is [State.Complete].
+func (w *Witness) Complete(incarnation, copyID uint64) bool {
+	return w.state.Complete(incarnation, copyID)
 }
 
 // Unrefuted is [State.Unrefuted].
@@ -299,7 +316,9 @@ func (w *Witness) save() {
 		if err != nil {
 			w.err = fmt.Errorf("writing the disk's counter: %w", err)
 		} else {
-			w.state.Saved(record)
+			if w.state.Saved(record); w.config.Counted != nil {
+				w.config.Counted(w.config.Incarnation, w.state.own.current().Count)
+			}
 		}
 		for _, reply := range owed {
 			reply(&receipt{w.state.identity(), w.config.Address, w.state.ByHand()}, w.err)

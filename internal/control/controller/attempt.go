@@ -76,11 +76,13 @@ func (s *logState) handOver(t *loop.Task, cause *cause, request *chain.SwapReque
 	return s.Handovers.Run(t, s.log, plan)
 }
 
+// busyRate is the bytes a second from which a log is busy.
+const busyRate = 4 << 20
+
 // busy reports whether the next segment is likely to grow quickly, as far as this node has followed the open one.
 func (s *logState) busy() bool {
-	const bytesPerSecond = 4 << 20
 	age := s.Since(s.log.Opened)
-	return float64(s.log.CommitPoint().Bytes) > max(age.Seconds(), 1)*bytesPerSecond || s.log.Chain.Open().Placement.Busy && age < time.Second
+	return float64(s.log.CommitPoint().Bytes) > max(age.Seconds(), 1)*busyRate || s.log.Chain.Open().Placement.Busy && age < time.Second
 }
 
 // broken reports whether the open segment has stopped taking appends.

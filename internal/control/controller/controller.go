@@ -98,6 +98,9 @@ type logState struct {
 	calmAt time.Time
 	// readiness is the latest check of this node's successor for it.
 	readiness *readiness
+	// holderSought is when no holder could last be found for the next.
+	holderSought time.Time
+	growth       growth
 	// blamed are the members that have dropped out of it.
 	blamed []string
 	// declined are the nodes that were asked to take over from it, and failed. The last did so at lastDeclined.

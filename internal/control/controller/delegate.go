@@ -38,8 +38,8 @@ func (s *logState) nextSequencer(cause *cause) string {
 			return name
 		}
 	}
-	if cause.Reason == forBalance && s.heir != "" {
-		return s.heir
+	if cause.Heir != "" {
+		return cause.Heir
 	}
 	if cause.Kind == chain.ForSlow {
 		defer s.pardon()

@@ -31,5 +31,5 @@ func (s *logState) balance() *cause {
 	if s.heir == "" || s.declined[s.heir] || s.placer.Health(s.heir) != placement.Healthy || s.log.Chain.Layout.Pin != "" {
 		return nil
 	}
-	return &cause{Kind: chain.ForUpkeep, Reason: forBalance}
+	return &cause{Kind: chain.ForUpkeep, Reason: forBalance, Heir: s.heir}
 }

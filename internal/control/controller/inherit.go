@@ -35,7 +35,7 @@ func (c *Controller) lastFence(t *loop.Task, s *chain.Segment, end loglet.Offset
 				return 0, 0, err
 			}
 			for _, b := range batches {
-				for r := range b.Records() {
+				for r := range b.Heads().Records() {
 					if r.Verdict == batch.Landed {
 						generation, fence, found = r.GenerationAfter(), r.Fence, true
 					}

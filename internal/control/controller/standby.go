@@ -105,7 +105,7 @@ func (s *logState) leavesOutWriter(successor, open *chain.Segment) bool {
 		}
 		node, _ := s.logs.Store.Node(m.Node)
 		writes := func(other loglet.Member) bool { return other.Node == m.Node && other.Incarnation == p.Incarnation }
-		return !node.Joining && slices.ContainsFunc(open.Placement.AllMembers(), writes)
+		return node.AdmittedWith(p.Disk) && slices.ContainsFunc(open.Placement.AllMembers(), writes)
 	})
 }
 
@@ -190,6 +190,9 @@ func (s *logState) checkSuccessor(own *sequencer.Sequencer) *readiness {
 	return check
 }
 
+// fewSegments is how many a busy log may have and still stay on its nodes when it rolls. One that keeps more is spread over the cluster.
+const fewSegments = 32
+
 // planNext places the segment with which this node would take over.
 func (s *logState) planNext(cause *cause, request *chain.SwapRequest) (*chain.Successor, error) {
 	layout, preferred := s.log.Chain.Layout, []string{s.Name}
@@ -208,11 +211,19 @@ func (s *logState) planNext(cause *cause, request *chain.SwapRequest) (*chain.Su
 	if len(candidates) == 0 || candidates[0].Node != s.Name {
 		return nil, errors.New("this node is not in the cluster")
 	}
+	busy := cause.Busy || s.busy()
+	if open := s.log.Chain.Open(); cause.Kind == chain.ForFull && request == nil && busy && s.log.Chain.Segments.Len() <= fewSegments {
+		placement.KeepReplicas(candidates, layout.Replicas, open.Placement.Nodes())
+	}
 	if standby := s.log.Chain.Open().Standby; !slices.Contains(preferred, standby) {
 		placement.SpareStandby(candidates, layout.Replicas, standby)
 	}
-	segment, _, err := s.placer.Plan(layout, candidates, chain.Origin{Kind: cause.Kind})
+	var keptHolders []string
+	if busy {
+		keptHolders = s.log.Chain.Open().Placement.HolderNodes()
+	}
+	segment, _, err := s.placer.Plan(layout, candidates, chain.Origin{Kind: cause.Kind}, keptHolders...)
 	segment.ID = s.log.Chain.Mark(segment.ID)
-	segment.Placement.Busy = cause.Busy || s.busy()
+	segment.Placement.Busy = busy
 	return &chain.Successor{Segment: segment, Layout: layout}, err
 }

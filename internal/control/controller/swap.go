@@ -105,7 +105,7 @@ func (c *Controller) storeRequest(t *loop.Task, log *virtuallog.Log, request cha
 		if err != nil || asked {
 			return err
 		}
-		if log.Chain.Swap.ID != request.ID {
+		if swap := log.Chain.Swap; swap != nil && swap.ID != request.ID { // The one ahead may have been fulfilled meanwhile.
 			log.Changed.WaitFor(t, pollEvery)
 		}
 	}
@@ -148,19 +148,23 @@ func (c *Controller) completeRequest(request *chain.SwapRequest, base chain.Layo
 	l := &request.Layout
 	l.Protocol, l.Replicas = cmp.Or(l.Protocol, base.Protocol), cmp.Or(l.Replicas, base.Replicas)
 	l.Stripes, l.SegmentBytes = cmp.Or(l.Stripes, base.Stripes), cmp.Or(l.SegmentBytes, base.SegmentBytes)
-	l.FastCommit = request.Commit == api.CommitFast || request.Commit == "" && base.FastCommit
-	l.Thin = l.Thin && c.logs.Store.ClusterVersion() >= version.V2 || base.Thin && l.Replicas == base.Replicas
+	l.Witnessed = request.Commit == api.CommitWitnessed || request.Commit == "" && base.Witnessed
+	l.Compress = cmp.Or(request.Compress, base.Codec()) == api.CompressZstd
+	l.FastCommit = base.FastCommit && !l.Witnessed
+	l.Thin = l.Thin || base.Thin && l.Replicas == base.Replicas
 	switch {
 	case request.Commit != "" && request.Commit != api.CommitFast && request.Commit != api.CommitWitnessed:
 		return nil, api.Errorf(api.Error_INVALID, "the commit rule is %s or %s, not %.40q", api.CommitFast, api.CommitWitnessed, request.Commit)
-	case l.FastCommit && !base.FastCommit && c.logs.Store.ClusterVersion() < version.V2:
-		return nil, api.Errorf(api.Error_INVALID, "the commit rule %s needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", api.CommitFast, version.V2)
+	case request.Compress != "" && request.Compress != l.Codec():
+		return nil, api.Errorf(api.Error_INVALID, "compression is %s or %s, not %.40q", api.CompressZstd, api.CompressNone, request.Compress)
+	case l.Compress && c.logs.Store.ClusterVersion() < version.V4:
+		return nil, api.Errorf(api.Error_INVALID, "compression needs cluster version 4: upgrade every node, and run 'switchyard upgrade confirm'")
 	case l.Replicas != 1 && l.Replicas != 3 && l.Replicas != 5:
 		return nil, api.Errorf(api.Error_INVALID, "a log has 3 or 5 replicas, or 1 if it need not survive; not %d", l.Replicas)
 	case l.Replicas == 1 && base.Replicas > 1:
 		return nil, api.Errorf(api.Error_INVALID, "a log that has %d replicas cannot go down to one: a restore relies on every later segment being on two machines", base.Replicas)
-	case l.Protocol == "etcd" && l.Replicas > max(base.Replicas, len(c.logs.Store.Nodes())): // It places no copies, but sealed segments follow the number.
-		return nil, api.Errorf(api.Error_INVALID, "%d replicas need as many nodes, and there are %d", l.Replicas, len(c.logs.Store.Nodes()))
+	case l.Protocol == "etcd" && l.Replicas > max(base.Replicas, len(c.logs.Store.StorageNodes())): // It places no copies, but sealed segments follow the number.
+		return nil, api.Errorf(api.Error_INVALID, "%d replicas need as many nodes, and there are %d", l.Replicas, len(c.logs.Store.StorageNodes()))
 	case l.SegmentBytes < minSegmentBytes || l.SegmentBytes > maxSegmentBytes:
 		return nil, api.Errorf(api.Error_INVALID, "a segment holds between 4 KiB and 16 GiB, not %d bytes", l.SegmentBytes)
 	case len(request.Nodes) > maxRequestedNodes:
@@ -169,9 +173,9 @@ func (c *Controller) completeRequest(request *chain.SwapRequest, base chain.Layo
 		return nil, api.Errorf(api.Error_INVALID, "a log has at most %d stripes, not %d", maxStripes, l.Stripes)
 	}
 	for _, name := range request.Nodes {
-		if n, ok := c.logs.Store.Node(name); !ok || n.State != metastore.Serving {
+		if n, ok := c.logs.Store.Node(name); !ok || n.State != metastore.Serving || n.Witness {
 			return nil, api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %q that takes segments", name)
-		} else if n.Joining {
+		} else if p := c.peers.Get(name); n.Joining || p.Up && !n.AdmittedWith(p.Disk) {
 			return nil, fmt.Errorf("%s is still joining, and takes no copies yet", name)
 		}
 	}

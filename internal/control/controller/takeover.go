@@ -54,7 +54,9 @@ func (s *logState) turn(quorum health.Quorum) (wait time.Duration) {
 	open := s.log.Chain.Open()
 	line := append([]string{open.Standby}, quorum.Replicas...)
 	for _, p := range s.peers.All() {
-		line = append(line, p.Name)
+		if p.Name == s.Name || !s.logs.Store.IsWitness(p.Name) {
+			line = append(line, p.Name)
+		}
 	}
 	for i, name := range line[:slices.Index(line, s.Name)] {
 		p := s.peers.Get(name)

@@ -17,7 +17,7 @@ func (pl *Placer) ChooseStandby(s *chain.Segment, warm ...string) string {
 		node, _ := pl.logs.Store.Node(n.Node)
 		for _, bad := range []bool{
 			n.Health >= Stranded, n.Health >= Degraded, n.Zone != "" && n.Zone == own.Zone, !n.Eligible(),
-			slices.Contains(holders, n.Node), node.Metadata, !slices.Contains(warm, n.Node),
+			slices.Contains(holders, n.Node), node.Metadata, pl.peers.Get(n.Node).Contended, !slices.Contains(warm, n.Node),
 		} {
 			demerits *= 2
 			if bad {
@@ -43,13 +43,16 @@ func SpareStandby(candidates []Candidate, replicas int, standby string) {
 	if i < 0 || i >= replicas {
 		return
 	}
-	own := candidates[i]
 	for j := replicas; j < len(candidates); j++ {
-		c := candidates[j]
-		spreads := c.Zone == own.Zone || c.Zone != "" && !slices.ContainsFunc(candidates[:replicas], func(r Candidate) bool { return r.Zone == c.Zone })
-		if spreads && c.Health <= own.Health && c.Pinned >= own.Pinned && c.Free >= own.Free/5*4 {
-			candidates[i], candidates[j] = c, own
+		if standsIn(candidates[j], candidates[i], candidates[:replicas]) {
+			candidates[i], candidates[j] = candidates[j], candidates[i]
 			return
 		}
 	}
+}
+
+// standsIn reports whether a candidate could take the place of one of the chosen, at no cost but up to a fifth of the free space.
+func standsIn(c, own Candidate, chosen []Candidate) bool {
+	spreads := c.Zone == own.Zone || c.Zone != "" && !slices.ContainsFunc(chosen, func(r Candidate) bool { return r.Zone == c.Zone })
+	return spreads && c.Health <= own.Health && c.Pinned >= own.Pinned && c.Free >= own.Free/5*4
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -34,7 +34,7 @@ func (k *Repairer) checkForAbsent(t *loop.Task, garbage []metastore.Garbage) err
 			continue
 		}
 		reader := k.Name
-		if holders := s.Placement.Filter(k.present).Nodes(); len(holders) > 0 && k.logs.Store.ClusterVersion() >= version.V2 {
+		if holders := s.Placement.Filter(k.present).Nodes(); len(holders) > 0 {
 			reader = slices.MinFunc(holders, func(a, b string) int { return cmp.Compare(bytes[a], bytes[b]) })
 		}
 		shares[reader], bytes[reader] = append(shares[reader], address{c.Name, s.Number}), bytes[reader]+s.End.Bytes
@@ -61,7 +61,7 @@ func (k *Repairer) checkForAbsent(t *loop.Task, garbage []metastore.Garbage) err
 // The reads may take hours. A segment that is trimmed meanwhile must not fail them, or they might never end under retention.
 func (k *Repairer) checkAt(t *loop.Task, reader string, at address) error {
 	if _, s := k.toRead(at); s != nil && reader != k.Name {
-		patience := verifyTimeout + time.Duration(2*maxSlowdown*s.End.Bytes/k.options.Rate)*time.Second
+		patience := verifyTimeout + time.Duration(2*headroom.MaxSlowdown*s.End.Bytes/k.options.Rate)*time.Second
 		if _, err := readableMethod.Call(t, k.Endpoint, reader, &readableRequest{at, s.ID}, patience); err == nil {
 			return nil
 		}

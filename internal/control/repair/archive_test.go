@@ -13,6 +13,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
@@ -181,7 +182,7 @@ func TestAnArchiveThatSegmentsAreYetToMoveToIsTakenOverToo(t *testing.T) {
 		r.create(chain.Layout{}, "n1", "n2", "n3")
 		r.grow(1, 1, "n1", "n2", "n3")
 		to := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
-		require.NoError(t, archive.New(r.Loop, "old").Claim(r.Task, chain.Archived{Log: r.chain().ID}.At(0, to.Location), ""))
+		require.NoError(t, archive.New(r.Loop, "old", archivetest.Cluster{}).Claim(r.Task, chain.Archived{Log: r.chain().ID}.At(0, to.Location), ""))
 		require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
 			return c.SetMigration(chain.MigrationTarget{Destination: to, Below: c.Open().Number}), nil
 		}))

@@ -23,9 +23,9 @@ const (
 	maxRest = 100 * time.Millisecond
 )
 
-// chunkAfter returns the size of a chunk that keeps the rate if it takes as long as the last.
+// chunkAfter returns the size of a chunk that keeps half the rate if it takes as long as the last.
 func chunkAfter(took time.Duration, rate uint64) int {
-	return int(min(max(took.Seconds()*float64(rate)/maxSlowdown, chunkBytes), maxChunkBytes))
+	return int(min(max(took.Seconds()*float64(rate)/2, chunkBytes), maxChunkBytes))
 }
 
 // errUnreadable means that a copy failed for want of its source.
@@ -176,9 +176,7 @@ func (k *Repairer) verify(t *loop.Task, w *logState, s *chain.Segment, p loglet.
 			return badCopy(err)
 		}
 	}
-	if archive, ok := k.logs.Protocols[p.Protocol].(interface {
-		Confirm(*loop.Task, loglet.Placement) error
-	}); ok {
+	if archive, ok := k.logs.Protocols[p.Protocol].(chain.Archive); ok {
 		if err := archive.Confirm(t, p); err != nil {
 			return err
 		}

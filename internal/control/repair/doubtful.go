@@ -61,7 +61,7 @@ func (k *Repairer) Copies(log *virtuallog.Log) *int {
 
 func (k *Repairer) servingZones() int {
 	var serving []string
-	for _, n := range k.logs.Store.Nodes() {
+	for _, n := range k.logs.Store.StorageNodes() {
 		if n.State == metastore.Serving {
 			serving = append(serving, n.Zone)
 		}

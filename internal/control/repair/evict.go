@@ -26,7 +26,7 @@ func (k *Repairer) evict(t *loop.Task, p loglet.Placement) error {
 }
 
 // evicted has the members of a placement drop its batches from memory, and returns the placement with only those that have.
-// The others are down, or run a build that does not know the call, and nothing shows that an answer of theirs comes from a disk.
+// The others are down or have not answered, and nothing shows that an answer of theirs comes from a disk.
 func (k *Repairer) evicted(t *loop.Task, p loglet.Placement) loglet.Placement {
 	done := map[string]bool{}
 	_ = loop.Each(t, p.Nodes(), func(t *loop.Task, _ int, node string) error {

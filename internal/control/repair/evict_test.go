@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -65,11 +64,10 @@ func TestAReplacedCopyStaysIfTheOthersAreIntactOnlyInMemory(t *testing.T) {
 	})
 }
 
-// Before an upgrade is confirmed, the other holders may run a build that cannot be told to read from its disk.
+// The other holders cannot be told to read from their disks, since that call is lost.
 func TestAReplacedCopyStaysUntilAHolderCanDropItsMemory(t *testing.T) {
-	scenarioAt(t, version.V1, repair.Options{}, nodes(4), func(r *rig) {
+	scenario(t, repair.Options{}, nodes(4), func(r *rig) {
 		r.growWithCaches()
-		require.Equal(t, version.V1, r.home().Store.ClusterVersion())
 		replaced := fmt.Sprintf("%016x", r.sealed()[0].Placement.On("n4").Members[0].Copy)
 		r.kill("n4")
 		r.Sleep(time.Minute)

@@ -181,7 +181,10 @@ func (k *Repairer) saveDir(ctx context.Context, dir, file string) (*SavedFile, e
 			described[b.Segment()] = *d
 		}
 		d := described[b.Segment()]
-		lines, count := encodeEntries(d.Name, d.Segment.Number, []batch.Batch{b}, 0)
+		lines, count, err := encodeEntries(d.Name, d.Segment.Number, []batch.Batch{b}, 0)
+		if err != nil {
+			return err
+		}
 		if unwritten, saved.Entries = append(unwritten, lines...), saved.Entries+count; len(unwritten) < maxChunkBytes {
 			return nil
 		}

@@ -66,7 +66,7 @@ func (k *Repairer) survey(t *loop.Task, c *chain.Chain, s *chain.Segment, from b
 				from = left.end // It can be read after all.
 				continue
 			}
-			for r := range b.Records() {
+			for r := range b.Heads().Records() {
 				if r.Verdict == batch.Landed {
 					left.fence, left.generation = r.Fence, r.GenerationAfter()
 				}

@@ -52,7 +52,7 @@ func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
 // that so, if at least keep entries stay behind lost ones or are saved. Only an operator calls it: no node can tell a machine that is gone from
 // one that is cut off.
 func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position, keep uint64) (lost Loss, err error) {
-	rebuild := log.Chain.Rebuild
+	rebuild, began := log.Chain.Rebuild, t.Now()
 	if err := k.inventoried(log.Chain); err != nil {
 		return Loss{}, err
 	} else if k.beingSalvaged(s) {
@@ -88,6 +88,9 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		err = k.othersCannotRead(t, s.Remains(), left.probes(s.Remains().Placement))
 	}
 	if err == nil && len(left.unread) > 0 {
+		err = k.accountedFor(t, s, began)
+	}
+	if err == nil && len(left.unread) > 0 {
 		err = k.notArchived(t, log.Chain, s)
 	}
 	if err == nil && ended {
@@ -101,6 +104,9 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		return Loss{}, api.Errorf(api.Error_INVALID, "positions %d to %d cannot be read either, so nothing of segment %d was given up", lost.From, min(lost.To, *giveUp), s.Number)
 	}
 	saved, path, err := k.saveIntact(t, log.Chain, leftOut(s, left), giveUp != nil)
+	if err == nil && lost.Any() {
+		err = k.accountedFor(t, s, began)
+	}
 	if err != nil {
 		return Loss{}, err
 	}
@@ -112,11 +118,6 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		return Loss{}, api.Errorf(api.Error_INVALID, "only %d entries from position %d on can be read now, and not %d, so nothing of segment %d was given up", lost.Kept+saved, lost.From, keep, s.Number)
 	} else if saved > 0 {
 		lost.File = k.Name + ":" + path
-	}
-	if k.BeforeLoss != nil {
-		if err := k.BeforeLoss(t); err != nil {
-			return Loss{}, err
-		}
 	}
 	var abandoned *chain.Successor
 	if !ended {

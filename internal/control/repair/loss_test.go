@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -25,12 +27,15 @@ import (
 
 func TestAnAcceptedLossDoesNotCoverLaterAppends(t *testing.T) {
 	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
-		r.create(chain.Layout{}, "n2", "n3", "n4")
+		// The others do not reach the store either, so n1 cannot tell that they run. The segment has no holder, so it goes on without n1.
+		require.NoError(t, r.home().Store.UpdateNode(r.Task, "n1", func(n *metastore.Node) error { n.Metadata = true; return nil }))
+		r.create(chain.Layout{Witnessed: true}, "n2", "n3", "n4")
 		r.append(3)
-		r.isolated = "n1"
+		r.isolated, r.soleWriter = "n1", "n1"
 		_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
 		require.NoError(t, err)
-		r.isolated = ""
+		require.NotNil(t, r.chain().Segment(0).AcceptedEnd)
+		r.isolated, r.soleWriter = "", ""
 		r.Sleep(time.Minute)
 		r.append(3)
 
@@ -62,6 +67,83 @@ func TestANodeThatIsCutOffAcceptsNoLoss(t *testing.T) {
 		r.isolated = ""
 		r.Sleep(10 * time.Second)
 		r.requireReadable()
+	})
+}
+
+// The store is an operator's own etcd, so its members say nothing of who is cut off. The
+// node is the segment's holder, and the log goes on without it while it looks for the loss.
+func TestANodeThatHearsNoOtherAcceptsNoLoss(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(5), func(r *rig) {
+		r.create(chain.Layout{}, "n2", "n3", "n4")
+		r.append(3)
+		r.isolated = "n1"
+		_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+		require.ErrorContains(t, err, "n1 may be cut off")
+		r.isolated = ""
+		r.Sleep(10 * time.Second)
+		require.Zero(t, r.chain().Trim)
+		r.requireReadable()
+	})
+}
+
+// Each side hears some others, and both reach the store.
+func TestNoLossIsAcceptedWhileTheReplicasRunBeyondACut(t *testing.T) {
+	for name, side := range map[string]string{"two of five": "n1 n5", "four of seven": "n1 n5 n6 n7"} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(3+len(strings.Fields(side))), func(r *rig) {
+				r.create(chain.Layout{}, "n2", "n3", "n4")
+				r.grow(1, 3, "n2", "n3", "n4")
+				r.awaitRepaired()
+				r.isolated = side
+				r.Sleep(10 * time.Second)
+				_, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+				require.ErrorContains(t, err, "answers through the metadata store")
+
+				for _, name := range []string{"n2", "n3", "n4"} {
+					r.kill(name)
+				}
+				lost, err := r.home().AcceptLoss(r.Task, theLog, 0, nil)
+				require.NoError(t, err, "their answers to the first call no longer count")
+				require.EqualValues(t, 3, lost.To)
+
+				r.start("n3")
+				_, err = r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
+				require.ErrorContains(t, err, "n3 is running", "it was down when the roll was called")
+				r.isolated = ""
+				r.start("n2")
+				r.start("n4")
+				r.Sleep(10 * time.Second)
+				r.requireReadable()
+			})
+		})
+	}
+}
+
+func TestNoLossIsAcceptedWhileTheHolderMayBeRestarting(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(6), func(r *rig) {
+		r.create(chain.Layout{}, "n2", "n3", "n4")
+		r.append(3)
+		holder := r.chain().Open().Placement.Holder.Node
+		asked := r.nodes["n5"]
+		if holder == "n5" {
+			asked = r.nodes["n6"]
+		}
+		for _, name := range []string{"n2", "n3", "n4"} {
+			r.kill(name)
+		}
+		r.Sleep(10 * time.Second)
+		ask := func() error {
+			log := asked.Logs.Get("log")
+			_, err := asked.Repairer.AcceptLoss(r.Task, log, log.Chain.Open(), nil, 0)
+			return err
+		}
+		r.kill(holder)
+		require.ErrorContains(t, ask(), holder+" may be restarting")
+		r.Sleep(10 * time.Second)
+		require.NoError(t, ask())
+		r.After(time.Second, func() { r.Go(func(t *loop.Task) { back := *r; back.Task = t; back.start(holder) }) })
+		require.ErrorContains(t, ask(), holder+" may be restarting", "it has come back since the first read")
+		require.NoError(t, ask())
 	})
 }
 
@@ -128,7 +210,7 @@ func (r *rig) requireAllKept() {
 // requireOnly reads from each position on, and each alone. Exactly some must have their entries.
 func (r *rig) requireOnly(readable map[batch.Position]bool) {
 	for from := range r.tail {
-		for _, read := range []gateway.Range{{To: &r.tail}, {To: new(from + 1)}, {To: &r.tail, Follow: true, Stripe: true}} {
+		for _, read := range []gateway.Range{{To: &r.tail}, {To: new(from + 1)}, {To: &r.tail, Follow: true, Stripe: true}, {To: &r.tail, Filter: virtuallog.Filter{0}}} {
 			next := from
 			read.From = &from
 			for chunk, err := range r.home().Gateway.Read(r.Task, r.log(), read) {
@@ -149,7 +231,22 @@ func (r *rig) requireOnly(readable map[batch.Position]bool) {
 			}
 			require.Equal(r.t, *read.To, next)
 		}
+		r.requireShardStops(from, readable)
 	}
+}
+
+// requireShardStops reads a tag that no entry has. A lost entry may have had it, so the read must not pass one.
+func (r *rig) requireShardStops(from batch.Position, readable map[batch.Position]bool) {
+	var failure error
+	next, firstLost := from, from
+	for chunk, err := range r.home().Gateway.Read(r.Task, r.log(), gateway.Range{From: &from, To: &r.tail, Filter: virtuallog.Filter{7}}) {
+		next, failure = max(next, chunk.Next()), err
+	}
+	for firstLost < r.tail && readable[firstLost] {
+		firstLost++
+	}
+	require.Equal(r.t, firstLost, next, "from %d: %v", from, failure)
+	require.Equal(r.t, firstLost < r.tail, api.AsError(failure).GetCode() == api.Error_LOST, "from %d: %v", from, failure)
 }
 
 func TestWhatIsIntactBehindALostBatchIsSaved(t *testing.T) {

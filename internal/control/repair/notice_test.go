@@ -12,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
@@ -48,7 +49,7 @@ func TestATrimmedSegmentLeavesTheArchiveOnlyAfterItsNoticeWhateverRestarts(t *te
 func TestAClusterObjectsToTheDeletionOfASegmentThatItStillHas(t *testing.T) {
 	scenario(t, minutesNotice, nodes(3), func(r *rig) {
 		r.archive(chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir(), Mirror: "file://" + t.TempDir()})
-		clone := archive.New(r.Loop, "cluster")
+		clone := archive.New(r.Loop, "cluster", archivetest.Cluster{})
 		for _, site := range chain.Sites(r.sealed()[0].Placement) {
 			given, err := clone.GiveNotice(r.Task, site, r.Now())
 			require.NoError(t, err)
@@ -81,9 +82,9 @@ func TestAnObjectionStopsADeletionAndAPurgeUntilAnOperatorDecides(t *testing.T) 
 		}
 		r.trim(r.tail)
 		r.Sleep(30 * time.Second)
-		require.NoError(t, archive.New(r.Loop, "rehearsal").Object(r.Task, site))
-		require.NoError(t, archive.New(r.Loop, "cluster").Claim(r.Task, site, ""), "a rehearsal has stopped the live cluster")
-		require.ErrorContains(t, archive.New(r.Loop, "cluster").Object(r.Task, site), "copies of the same disks")
+		require.NoError(t, archive.New(r.Loop, "rehearsal", archivetest.Cluster{}).Object(r.Task, site))
+		require.NoError(t, archive.New(r.Loop, "cluster", archivetest.Cluster{}).Claim(r.Task, site, ""), "a rehearsal has stopped the live cluster")
+		require.ErrorContains(t, archive.New(r.Loop, "cluster", archivetest.Cluster{}).Object(r.Task, site), "copies of the same disks")
 		r.Sleep(time.Minute)
 		require.ErrorContains(t, purge(), "take-archives")
 		require.Contains(t, strings.Join(finding.Lines(repairer.Warnings()), ""), "take-archives")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
@@ -19,9 +20,9 @@ func TestTakingTheArchivesCoversThoseThatHoldNoSegment(t *testing.T) {
 		require.NoError(t, os.WriteFile(closed, nil, 0o600))
 		site := chain.Archived{Log: r.chain().ID}
 		for _, location := range []string{emptied, lastTarget} {
-			require.NoError(t, archive.New(r.Loop, "old").Claim(r.Task, site.At(0, location), ""))
+			require.NoError(t, archive.New(r.Loop, "old", archivetest.Cluster{}).Claim(r.Task, site.At(0, location), ""))
 		}
-		r.home().Logs.Protocols["archive"].(mounts).Inherited = func(uint64, func(string) bool) bool { return true }
+		r.home().inherits = true
 		require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
 			change := c.SetMigration(chain.MigrationTarget{Destination: chain.Destination{Protocol: "archive", Location: lastTarget}})
 			if change != nil {
@@ -36,7 +37,7 @@ func TestTakingTheArchivesCoversThoseThatHoldNoSegment(t *testing.T) {
 		_, err = r.home().Repairer.ClaimArchives(r.Task, "old")
 		require.NoError(t, err)
 		for _, location := range []string{emptied, lastTarget, neverWritten} {
-			require.Equal(t, &chain.NotOwnerError{Location: location, Owner: "cluster"}, archive.New(r.Loop, "other").Claim(r.Task, site.At(0, location), ""))
+			require.Equal(t, &chain.NotOwnerError{Location: location, Owner: "cluster"}, archive.New(r.Loop, "other", archivetest.Cluster{}).Claim(r.Task, site.At(0, location), ""))
 		}
 	})
 }
@@ -47,8 +48,8 @@ func TestAMirrorThatNobodyHasClaimedOrUsedIsNoSecondOwner(t *testing.T) {
 		r.create(chain.Layout{})
 		to := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir(), Mirror: "file://" + t.TempDir()}
 		site := chain.Archived{Log: r.chain().ID}
-		require.NoError(t, archive.New(r.Loop, "old").Claim(r.Task, site.At(0, to.Location), ""))
-		r.home().Logs.Protocols["archive"].(mounts).Inherited = func(uint64, func(string) bool) bool { return true }
+		require.NoError(t, archive.New(r.Loop, "old", archivetest.Cluster{}).Claim(r.Task, site.At(0, to.Location), ""))
+		r.home().inherits = true
 		require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
 			if c.Policy.Archive == to {
 				return nil, nil
@@ -63,6 +64,6 @@ func TestAMirrorThatNobodyHasClaimedOrUsedIsNoSecondOwner(t *testing.T) {
 		require.Equal(t, []repair.Claim{{Log: "log", Location: to.Location, Owner: "old"}}, claims)
 		_, err = r.home().Repairer.ClaimArchives(r.Task, "old")
 		require.NoError(t, err)
-		require.Equal(t, &chain.NotOwnerError{Location: to.Mirror, Owner: "cluster"}, archive.New(r.Loop, "other").Claim(r.Task, site.At(0, to.Mirror), ""))
+		require.Equal(t, &chain.NotOwnerError{Location: to.Mirror, Owner: "cluster"}, archive.New(r.Loop, "other", archivetest.Cluster{}).Claim(r.Task, site.At(0, to.Mirror), ""))
 	})
 }

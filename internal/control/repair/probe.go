@@ -40,7 +40,7 @@ func (k *Repairer) proveShared(t *loop.Task, site loglet.Placement) error {
 		return nil
 	}
 	others, now := k.others(), proof{t.Now(), k.view.changes}
-	if len(others) == 0 && len(k.logs.Store.Nodes()) > 1 {
+	if len(others) == 0 && len(k.logs.Store.StorageNodes()) > 1 {
 		return fmt.Errorf("no other node is up to show that it sees %s", site.Location)
 	}
 	err := archive.Probe(t, site, func(id uint64) error {

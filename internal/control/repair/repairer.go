@@ -19,10 +19,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/control/handover"
 	"github.com/switchyard-log/switchyard/internal/control/placement"
 	"github.com/switchyard-log/switchyard/internal/flow/background"
+	"github.com/switchyard-log/switchyard/internal/flow/headroom"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/storage/ring"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -59,12 +61,13 @@ type Repairer struct {
 	RecordKept func(*loop.Task) error
 	// RecordedCommit, if set, returns the commit point that this node's disk has recorded for the open segment with an ID.
 	RecordedCommit func(segment uint64) loglet.Offset
+	// Holder, if set, is told which segments have ended. Ring, if set, has its batches.
+	Holder Holder
+	Ring   *ring.Ring
 	// SaveUnproven durably appends to the operator's file with a name, and returns its path. It is called away from the loop.
 	SaveUnproven func(name string, lines []byte) (path string, _ error)
 	// UnopenedEtcd, if set, says why this node's member of the etcd protocol may have entries that cannot be read just yet, or is empty.
 	UnopenedEtcd func() string
-	// BeforeLoss, if set, must succeed before anything is given up.
-	BeforeLoss func(*loop.Task) error
 
 	logs       *virtuallog.Logs
 	peers      *health.Table
@@ -81,7 +84,8 @@ type Repairer struct {
 	// Filling a fresh segment's holes takes a moment, and must not queue behind moves.
 	fills, moves lane
 	arrivals     arrivals
-	pace         pace
+	slowdown     headroom.Slowdown
+	paidUntil    time.Time // when the bytes copied so far will have been within the rate
 	// strikes counts the failures in a row to fill each copy.
 	strikes map[uint64]int
 	// suspects are this node's copies that may lack something.
@@ -104,6 +108,7 @@ type Repairer struct {
 	// original is set once this node knows that its cluster is no clone. See original.go.
 	original bool
 	givenUp  givenUpListing
+	rollCall rollCall
 	// unreadable has a batch that could not be read, by the ID of each segment whose earlier copies stay for that reason.
 	unreadable map[uint64]loglet.Offset
 	// readingBack counts the other segments that are being read for their earlier copies' sake.
@@ -200,6 +205,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, sequencers
 	e.Go(k.saveStopwatches)
 	e.Go(k.scrub)
 	e.Go(k.settleExtents)
+	e.Go(k.settleRing)
 	e.Go(k.scrubArchives)
 	if archive, ok := logs.Protocols[api.ArchiveProtocol].(chain.Archive); ok {
 		e.Go(func(t *loop.Task) { k.watchNotices(t, archive) })

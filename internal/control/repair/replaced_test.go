@@ -110,7 +110,7 @@ func TestMendingAnArchiveOverwritesNothingThatWasGivenUp(t *testing.T) {
 				r.format4 = format4
 				r.archive(chain.Destination{Protocol: "archive", Location: "file://" + dir})
 				part := r.archivedPart(dir, 0)
-				index := strings.Replace(part[:len(part)-len("000000")], ".f6.", ".v5.", 1) + "index"
+				index := strings.Replace(part[:len(part)-len("000000")], ".f7.", ".v5.", 1) + "index"
 				mend := r.halve(part)
 				lost, err := r.home().AcceptLoss(r.Task, theLog, 0, new(batch.Position))
 				require.NoError(t, err)

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -82,15 +81,6 @@ func TestAHeldTrimIsDroppedIfItsCancellationMayBeOnMissingMachines(t *testing.T)
 		require.EqualValues(t, 2, r.chain().TrimTarget)
 		_, err = r.home().CancelTrim(r.Task, theLog)
 		require.Error(t, err, "a node that answers later could undo this")
-	})
-}
-
-func TestAHeldTrimIsNotRecordedWhileAnOlderNodeCouldCancelIt(t *testing.T) {
-	scenarioAt(t, version.V2, repair.Options{}, nodes(3), func(r *rig) {
-		r.holdTrim()
-		require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) { return c.CancelTrim(), nil }))
-		r.restore(metastore.NoBackup())
-		require.EqualValues(t, 2, r.releaseTrim())
 	})
 }
 

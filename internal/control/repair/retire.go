@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -50,6 +51,12 @@ var errNeeded = errors.New("the node is still needed")
 func (k *Repairer) finishRetirements(t *loop.Task) error {
 	for _, n := range k.logs.Store.Nodes() {
 		if !k.mayRetire(t, n.Name) {
+			continue
+		}
+		if waits, err := k.awaitsRescue(t, n.Name); err != nil {
+			return err
+		} else if waits {
+			k.retirement.TriggerIn(binPoll)
 			continue
 		}
 		if unchecked, err := k.uncheckedCopies(t, n.Name); err != nil {
@@ -110,16 +117,17 @@ func (k *Repairer) mayRetire(t *loop.Task, name string) bool {
 		return false
 	}
 	about, last := topic{Node: name}, k.obstacles[name]
-	if c := k.logs.Store.Chain(last.Log); c != nil && c.Segment(last.Segment) != nil && about.covers(c, c.Segment(last.Segment)) {
+	needs := func(c *chain.Chain, s *chain.Segment) bool { return about.covers(c, s) || isLastResort(name, c, s) }
+	if c := k.logs.Store.Chain(last.Log); c != nil && c.Segment(last.Segment) != nil && needs(c, c.Segment(last.Segment)) {
 		return false
 	}
 	for _, c := range k.logs.Store.Chains() {
-		if c.Successor != nil && slices.Contains(c.Successor.Nodes(), name) {
+		if c.Open().Placement.HeldBy(name) || c.Successor != nil && slices.Contains(c.Successor.Nodes(), name) {
 			return false
 		}
 	}
 	// Newer segments move first, so the oldest spares the most looks at the rest.
-	for c, s := range k.segments(t, about.covers) {
+	for c, s := range k.segments(t, needs) {
 		k.obstacles[name] = address{c.Name, s.Number}
 		return false
 	}
@@ -152,6 +160,11 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 			if anyGroup(s.Placement, stranded) {
 				short += cohort.Count
 			}
+		} else if n.State == metastore.Retiring && s.End != nil && isLastResort(name, c, s) {
+			p.Segments, p.Bytes = p.Segments+cohort.Count, p.Bytes+cohort.Bytes
+			if k.unheard(name) && len(p.Stuck) < maxProblems {
+				p.Stuck = append(p.Stuck, fmt.Sprintf("%s is down, and may have the only copy of some entries in segment %d of log %q: if that lasts, start it, or accept the loss", name, s.Number, c.Name))
+			}
 		}
 	}
 	if outOfReach { // Only the chain itself says which positions are.
@@ -169,6 +182,10 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 		if slices.ContainsFunc(unchecked, func(g metastore.Garbage) bool { return t.Since(g.Condemned()).Abs() > staleAfter }) && !k.anyReadsBack(t) {
 			p.Stuck = append(p.Stuck, name+" keeps an earlier copy until that segment has been read elsewhere, in case its own is the only one intact: "+
 				"wait for that, or mend what 'switchyard status' names, or accept its loss")
+		}
+		// The reads for unchecked copies may take hours, and are no reason to call a retirement stuck.
+		if waits, _ := k.awaitsRescue(t, name); waits && len(unchecked) == 0 {
+			p.Stuck = append(p.Stuck, name+" first sets aside any fourth copies that it has of entries that were given up: if that lasts, make room on its disk, or stop it")
 		}
 	}
 	if n.Metadata && p.Segments == 0 {

@@ -84,7 +84,7 @@ type doubt struct {
 // forbearance is how much longer a node that hears no majority leaves alone a move which it would call off. The move's nodes
 // may only be cut off from it. If they are, they start another, so each gets twice as long as the last, and one is finished.
 func (k *Repairer) forbearance(w *logState, s *chain.Segment, action action) time.Duration {
-	if 2*len(k.view.up) > len(k.logs.Store.Nodes()) {
+	if 2*(len(k.view.up)+k.view.witnesses) > len(k.logs.Store.Nodes()) {
 		delete(w.doubts, s.Number)
 		return 0
 	}

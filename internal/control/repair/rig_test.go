@@ -17,12 +17,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch/vouchtest"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
 	"github.com/switchyard-log/switchyard/internal/loglets/striped"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
@@ -50,7 +52,6 @@ type rig struct {
 	*loop.Task
 	t       *testing.T
 	options repair.Options
-	version version.Version
 	store   metastoretest.Store
 	nodes   map[string]*node
 	// requests counts the calls to the metadata store, and wholeReads those for which etcd reads every segment's key.
@@ -60,12 +61,16 @@ type rig struct {
 	entryBytes int
 	// isolated names a node that reaches only the metadata store, or several that reach each other too.
 	isolated string
+	// soleWriter, if set, names the only node whose writes reach the metadata store.
+	soleWriter string
 	// lost names the methods whose requests between nodes are lost.
 	lost string
 	// delayed is one whose requests take half a second.
 	delayed string
-	// format4 is set if the nodes archive as they do before an upgrade is confirmed.
+	// format4 is set if the nodes archive as they did at cluster version 1.
 	format4 bool
+	// initialVersion is the cluster version at which the first node founds the cluster.
+	initialVersion version.Version
 	// givenUp is what accepted losses have written to files.
 	givenUp []byte
 	// restorable is set if the nodes that start keep recovery manifests.
@@ -85,10 +90,13 @@ type node struct {
 	fs          *memfs.FS
 	identity    uint64
 	incarnation *incarnation
+	port        *port
 	// manifest is the recovery manifest that it has saved.
 	manifest []byte
 	// clockError is how wrong the wall clock of its next incarnation will be.
 	clockError time.Duration
+	// inherits is set if it takes every log to have used every archive before a restore.
+	inherits bool
 	// lacksMirrors is set if it reads only the first location of an archive.
 	lacksMirrors bool
 	// mountPoints are what it finds in the place of the archives that it has not mounted.
@@ -104,6 +112,23 @@ type node struct {
 	// archivedBatchesRead counts the batches that the node has got from archives.
 	archivedBatchesRead int
 }
+
+// Surroundings are the cluster as a node's archives see it.
+type surroundings struct {
+	archivetest.Cluster
+	rig   *rig
+	node  *node
+	store *metastore.Store
+}
+
+func (s surroundings) ClusterVersion() version.Version {
+	if s.rig.format4 {
+		return version.V1
+	}
+	return s.store.ClusterVersion()
+}
+
+func (s surroundings) MayHaveInherited(uint64, func(string) bool) bool { return s.node.inherits }
 
 // Mounts are the archives as one node sees them.
 type mounts struct {
@@ -133,11 +158,12 @@ func scenario(t *testing.T, options repair.Options, zones []string, body func(*r
 	scenarioAt(t, version.Newest, options, zones, body)
 }
 
+// scenarioAt is scenario for a cluster that starts at some cluster version.
 func scenarioAt(t *testing.T, v version.Version, options repair.Options, zones []string, body func(*rig)) {
 	t.Parallel()
 	looptest.Run(t, func(task *loop.Task) {
 		options.RepairAfter = repairAfter
-		r := &rig{Task: task, t: t, options: options, version: v, nodes: map[string]*node{}}
+		r := &rig{Task: task, t: t, options: options, nodes: map[string]*node{}, initialVersion: v}
 		for i, zone := range zones {
 			name := fmt.Sprint("n", i+1)
 			r.nodes[name] = &node{name: name, zone: zone, fs: memfs.New(), identity: task.NewID()}
@@ -225,6 +251,14 @@ func (p *port) Range(t *loop.Task, prefix string, since metastore.Revision) ([]m
 	return p.Client.Range(t, prefix, since)
 }
 
+func (p *port) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, error) {
+	if p.soleWriter != "" && p.soleWriter != p.from {
+		t.Sleep(100 * time.Millisecond)
+		return 0, loop.ErrTimeout
+	}
+	return p.Client.Commit(t, txn)
+}
+
 func (r *rig) start(name string) {
 	n := r.nodes[name]
 	n.incarnation = &incarnation{Driver: r.Driver, clockError: n.clockError}
@@ -234,25 +268,20 @@ func (r *rig) start(name string) {
 	store, err := disk.Open(l, n.fs, options)
 	require.NoError(r.t, err)
 	p := &port{metastoretest.Client{Store: &r.store}, r, name, n.incarnation}
-	n.Engine = engine.New(engine.Config{
+	n.port = p
+	n.Engine = engine.New(vouchtest.Trusting{}, engine.Config{
 		Self:     metastore.Node{Name: name, Zone: n.zone, Disk: n.identity},
 		Endpoint: rpc.NewEndpoint(l, name, p), KV: p, Disk: store,
 		Limits: dedup.DefaultLimits, Upkeep: r.options, Logger: slog.New(slog.DiscardHandler),
-		Manifest: r.manifestFile(n),
+		Manifest: r.manifestFile(n), InitialVersion: r.initialVersion,
 		SaveUnproven: func(name string, lines []byte) (string, error) {
 			r.givenUp = append(r.givenUp, lines...)
 			return name, nil
 		},
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
-			(&quorum.Replica{Incarnation: e.Incarnation, Disk: n.identity, Store: store}).Serve(e.Endpoint)
+			(&quorum.Replica{Incarnation: e.Incarnation, Disk: n.identity, Store: store}).Serve(e.Endpoint, vouchtest.Trusting{})
 			fast := quorum.New(e.Endpoint, e.Peers)
-			archives := archive.New(l, "cluster")
-			archives.ClusterVersion = func() version.Version {
-				if r.format4 {
-					return version.V1
-				}
-				return version.Newest
-			}
+			archives := archive.New(l, "cluster", surroundings{rig: r, node: n, store: e.Store})
 			protocols := virtuallog.Protocols{"quorum": fast, "striped": striped.New(l, "quorum", fast), "archive": mounts{archives, n}}
 			if r.outside != nil {
 				protocols["outside"] = r.outside(fast)
@@ -260,7 +289,6 @@ func (r *rig) start(name string) {
 			return protocols
 		},
 	})
-	n.Store.InitialVersion = r.version
 	require.NoError(r.t, n.Join(r.Task))
 }
 

@@ -3,7 +3,6 @@ package repair
 import (
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -53,9 +52,7 @@ func (k *Repairer) resumeScrub(t *loop.Task) {
 	k.scrubRound.resume(t, self.Scrubbed)
 	k.Go(func(t *loop.Task) {
 		for {
-			if t.Sleep(recordScrubEvery); k.logs.Store.ClusterVersion() < version.V2 {
-				continue
-			}
+			t.Sleep(recordScrubEvery)
 			// If this fails, a restart repeats more of the scrub.
 			_ = k.logs.Store.UpdateNode(t, k.Name, func(n *metastore.Node) error {
 				if n.Name == "" {

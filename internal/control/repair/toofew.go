@@ -17,7 +17,7 @@ const minCopies = 3
 // With withoutAway it does not count on the nodes that have been given up for lost.
 func (k *Repairer) TooFewNodes(withoutAway bool) string {
 	var staying, away []string
-	for _, n := range k.logs.Store.Nodes() {
+	for _, n := range k.logs.Store.StorageNodes() {
 		switch {
 		case n.State != metastore.Serving:
 		case withoutAway && k.away(k.peers.Get(n.Name)):

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
@@ -117,9 +116,6 @@ func (k *Repairer) drop(w *logState, c *chain.Chain) *chain.Change {
 		checkpoint = own.Segment.Number
 	} else {
 		checkpoint, _ = c.LastCheckpoint()
-	}
-	if k.logs.Store.ClusterVersion() < version.V3 {
-		return c.Drop(checkpoint)
 	}
 	return c.BeginMarks(c.Drop(checkpoint))
 }

@@ -28,7 +28,10 @@ type UnprovenEntry struct {
 	Position batch.Position `json:"position"`
 	Data     []byte         `json:"base64"`
 	// Log is left out, and Segment is zero, for a copy that has lost its first batch.
-	Log string `json:"log,omitempty"`
+	Log string    `json:"log,omitempty"`
+	Tag batch.Tag `json:"tag,omitempty"`
+	// ExactTag is the same as a string, which jq does not round.
+	ExactTag batch.Tag `json:"tag_str,omitempty,string"`
 }
 
 // leftOut lists the batches that may be given up if a segment keeps only its remains.
@@ -72,11 +75,14 @@ func (k *Repairer) saveIntact(t *loop.Task, c *chain.Chain, left []chain.Unprove
 	name := fmt.Sprintf("%s-%016x.jsonl", c.Name, t.NewID())
 	for _, u := range left {
 		u.Placement.Unproven = true
-		for batches, unsure := range k.intact(t, &chain.Segment{ID: u.ID, Placement: u.Placement}, u.From, u.To) {
+		for batches, unsure := range inPortions(t, k.intact(t, &chain.Segment{ID: u.ID, Placement: u.Placement}, u.From, u.To)) {
 			if unsure != nil {
 				return 0, "", k.mayBeIntact(u.Number, unsure)
 			}
-			lines, count := encodeEntries(c.Name, u.Number, batches, c.Trim)
+			lines, count, err := encodeEntries(c.Name, u.Number, batches, c.Trim)
+			if err != nil {
+				return 0, "", fmt.Errorf("%s cannot read entries of segment %d that pass their checksum, so nothing was given up: %w", k.Name, u.Number, err)
+			}
 			if entries += count; count == 0 || !write {
 				continue
 			}
@@ -139,20 +145,44 @@ func (k *Repairer) intact(t *loop.Task, s *chain.Segment, from, to loglet.Offset
 	}
 }
 
-func encodeEntries(log string, segment uint64, batches []batch.Batch, trim batch.Position) (_ []byte, count uint64) {
+// inPortions divides each read by its plain size, since a megabyte of compressed batches may hold a gigabyte.
+func inPortions(t *loop.Task, reads iter.Seq2[[]batch.Batch, error]) iter.Seq2[[]batch.Batch, error] {
+	return func(yield func([]batch.Batch, error) bool) {
+		for batches, err := range reads {
+			for n, bytes := 0, 0; n < len(batches)-1; n++ {
+				if bytes += batches[n].PlainSize(); bytes >= maxChunkBytes {
+					if !yield(batches[:n+1], nil) {
+						return
+					}
+					batches, n, bytes = batches[n+1:], -1, 0
+					t.Sleep(0)
+				}
+			}
+			if !yield(batches, err) {
+				return
+			}
+		}
+	}
+}
+
+func encodeEntries(log string, segment uint64, batches []batch.Batch, trim batch.Position) (_ []byte, count uint64, _ error) {
 	var lines bytes.Buffer
 	encoder := json.NewEncoder(&lines)
 	for _, b := range batches {
 		position := b.Start().Position
-		for record := range b.Records() {
-			for data := range record.Entries.All() {
+		records, err := b.Open()
+		if err != nil {
+			return nil, 0, err
+		}
+		for record := range records {
+			for tag, data := range record.Tagged() {
 				if position >= trim {
-					_ = encoder.Encode(UnprovenEntry{segment, position, data, log}) // It has only numbers, text and bytes.
+					_ = encoder.Encode(UnprovenEntry{segment, position, data, log, tag, tag}) // It has only numbers, text and bytes.
 					count++
 				}
 				position++
 			}
 		}
 	}
-	return lines.Bytes(), count
+	return lines.Bytes(), count, nil
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -23,6 +22,8 @@ type view struct {
 	nodes map[string]nodeView
 	// up and targets name the nodes that answer, and those of them that take new copies.
 	up, targets []string
+	// witnesses counts the witness nodes that answer. They are in neither list, since they take no part in repair.
+	witnesses int
 	// couriers name the targets that also copy segments which they do not hold.
 	couriers []string
 	retiring bool // some node is
@@ -62,8 +63,12 @@ func (k *Repairer) refreshView(t *loop.Task) error {
 		}
 		if p.Up {
 			s.disk, s.degraded, s.failed = p.Disk, p.Degraded != "", p.DiskState == health.DiskFailed
-			s.target = !s.leaving && !s.degraded && !p.Draining && !drained && !n.Joining
-			v.up = append(v.up, n.Name)
+			s.target = !s.leaving && !s.degraded && !p.Draining && !drained && n.AdmittedWith(p.Disk) && !n.Witness
+			if n.Witness {
+				v.witnesses++
+			} else {
+				v.up = append(v.up, n.Name)
+			}
 		}
 		v.zoned = v.zoned || n.Zone != ""
 		if !s.leaving && !s.excused && (!p.Up || s.degraded) {
@@ -75,7 +80,7 @@ func (k *Repairer) refreshView(t *loop.Task) error {
 		v.nodes[n.Name], v.retiring = s, v.retiring || n.State == metastore.Retiring
 	}
 	v.couriers = k.couriers(v)
-	v.cutOff = k.hearsTooFew(len(v.up))
+	v.cutOff = k.hearsTooFew(len(v.up) + v.witnesses)
 	changed := !maps.Equal(v.nodes, k.view.nodes) || v.cutOff != k.view.cutOff || !slices.Equal(v.couriers, k.view.couriers)
 	k.view = v
 	if v.retiring {
@@ -95,20 +100,17 @@ func (k *Repairer) refreshView(t *loop.Task) error {
 
 // couriers names the targets that, by their own word, reach every node that is up.
 func (k *Repairer) couriers(v view) []string {
-	if k.logs.Store.ClusterVersion() < version.V2 {
-		return nil // An older build would not know that it had been picked.
-	}
 	return slices.DeleteFunc(slices.Clone(v.targets), func(name string) bool {
 		p := k.peers.Get(name)
 		return slices.ContainsFunc(v.up, func(other string) bool { return !p.Reaches(other) })
 	})
 }
 
-// watchPeers follows what the nodes say of their links and their appends, for which the table of peers calls nobody back.
+// watchPeers follows what the nodes say of their links, for which the table of peers calls nobody back.
 func (k *Repairer) watchPeers(t *loop.Task) {
 	for {
 		t.Sleep(t.UntilBeat(time.Second))
-		if k.adjustPace(); !slices.Equal(k.couriers(k.view), k.view.couriers) {
+		if !slices.Equal(k.couriers(k.view), k.view.couriers) {
 			k.viewRefresh.Trigger()
 		}
 	}

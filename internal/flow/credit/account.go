@@ -10,9 +10,6 @@ import (
 // Overhead is what an append costs beyond its bytes.
 const Overhead = 256
 
-// A Writer is the ID by which a log knows a writer.
-type Writer = [16]byte
-
 // A Holder is told when the wait of its account is over, with nil or [ErrRefused].
 type Holder interface{ Credited(err error) }
 
@@ -23,8 +20,8 @@ type Account struct {
 	holder Holder
 	stream bool
 	closed bool
-	// writer is set if the stream's appends have tokens.
-	writer Writer
+	// patient is set if the stream's appends have tokens.
+	patient bool
 
 	// held is the credit of the unanswered requests, of which small needed only memory.
 	held, small int
@@ -56,34 +53,29 @@ func (c claim) memory() int {
 	return c.bytes
 }
 
-// Stream opens an account for a stream. The log is given by name, since a request takes memory before its log has been found.
+// Stream opens an account for a stream without tokens. The log is given by name, since a request takes memory before its log has been found.
 func (l *Ledger) Stream(log string, holder Holder) *Account {
 	a := l.Single(log, holder)
 	a.stream = true
 	return a
 }
 
-// Identify names the writer of a new stream whose appends have tokens. Such a writer sends a refused
-// request again on another stream, and then gets back its place in the queue, so that it cannot starve.
-func (a *Account) Identify(writer Writer) {
-	a.writer = writer
-	if ticket, ok := a.log.places[writer]; ok {
-		delete(a.log.places, writer)
-		a.ticket, a.left = ticket, quantum
-	}
+// Patient opens an account for a stream whose appends have tokens. It is not refused for waiting while its log advances.
+func (l *Ledger) Patient(log string, holder Holder) *Account {
+	a := l.Stream(log, holder)
+	a.patient = true
+	return a
 }
 
-func (a *Account) identified() bool { return a.writer != Writer{} }
-
-// keepPlace is called as the account is refused.
-func (a *Account) keepPlace() {
-	if !a.identified() || len(a.log.queue) == 0 {
-		return
+// givesUp reports whether a request is to be refused after a wait, when its log has answered nothing for some time.
+func (a *Account) givesUp(waited, silent time.Duration) bool {
+	switch {
+	case a.patient:
+		return min(waited, silent) > stuckFor
+	case a.stream:
+		return min(waited, silent) > maxWait || waited > maxStreamWait
 	}
-	if a.log.places == nil || len(a.log.places) >= maxPlaces {
-		a.log.places = map[Writer]uint64{}
-	}
-	a.log.places[a.writer] = a.ticket
+	return waited > maxWait
 }
 
 // Single opens an account for one append.
@@ -117,8 +109,7 @@ func (a *Account) Take(bytes int) (bool, error) {
 	case len(log.queue) == 0 && l.fits(log, bytes):
 		a.deal()
 		return true, nil
-	case !l.waiting.Allows(log.id, bytes), log.standing && !a.stream:
-		a.keepPlace()
+	case !l.waiting.Allows(log.id, bytes), log.standing() && !a.stream:
 		return false, ErrRefused
 	}
 	l.join(a)
@@ -139,6 +130,9 @@ func (a *Account) Expect(bytes int) bool {
 	a.ledger.join(a)
 	return false
 }
+
+// Waited is how long the latest request has waited for credit, to within 50 ms. It is for the holder to ask when it is told.
+func (a *Account) Waited() time.Duration { return a.ledger.clock - a.claim.since }
 
 // Crowded reports whether the log's requests queue for so long that its writers should send only [api.TurnBytes] at a time.
 func (a *Account) Crowded() bool { return a.log.crowded }

@@ -19,10 +19,13 @@
 //
 // # Overload
 //
-// The ledger knows how much waits and how fast the queue moves, and so how long a new request would wait. If that is seconds, the log is
-// crowded: a ticket is good for one request, and the writers are told to keep that small, so that each has its turn soon.
-// If even so a new request would not have its turn in time, it is refused at once. A writer with tokens would only connect
-// and send the request again, so it is refused only once it has waited long, and then keeps its place in the queue.
+// A writer with tokens keeps its appends until they are answered. If it were refused, it would
+// connect and send them all again, which is more work for a cluster that is already behind. So its
+// stream is patient: it waits for as long as its log advances, however long that is. Callers without
+// tokens can do something else with a refusal, and get one within seconds.
+//
+// No patient stream may starve. When a turn is seconds away, the log is crowded: a ticket is good for
+// one request, and the writers are told to keep that small, so that each has its turn soon.
 package credit
 
 import (
@@ -40,13 +43,13 @@ const (
 	maxHeld    = 144 << 20
 	maxWaiting = 96 << 20
 	quantum    = 64 << 10
-	// A log forgets the places of its refused writers if so many have not come back.
-	maxPlaces = 1 << 16
 
-	// A single append is refused after maxWait. To refuse a stream is to end it, and its writer then connects and sends
-	// everything again. So a stream goes on waiting while its log is being answered, up to maxStreamWait for a request.
+	// A single append is refused after maxWait. To refuse a stream is to end it, so a stream without
+	// tokens waits for up to maxStreamWait, unless its log has answered nothing for maxWait.
 	maxWait       = time.Second
 	maxStreamWait = 6 * time.Second
+	// A patient stream is refused only if its log has answered nothing for this long, which a failover does not take.
+	stuckFor = 3 * time.Second
 	// A log is crowded once a new request would wait for crowdedWait, and until it has credit to spare or its queue has not stood for as long.
 	// If that ended with each short lull, every writer would send its whole backlog at once.
 	crowdedWait = maxStreamWait / 2
@@ -94,18 +97,20 @@ type logCredit struct {
 	// small is the credit that needed only memory, and dealt is the rest.
 	small, dealt int
 	queue        queue
-	// answered is when a request last gave its credit back, and standing is set while some request has waited for maxWait.
+	// answered is when a request last gave its credit back.
 	answered time.Duration
-	standing bool
+	// waited is the longest wait in the queue, as of the last sweep.
+	waited time.Duration
 	// backlog is the bytes of the requests in the queue.
 	backlog int
 	pace    pace
 	crowded bool
 	// stood is when the queue was last standing.
 	stood time.Duration
-	// places has the tickets of the writers that have been refused, for as long as there is a queue.
-	places map[Writer]uint64
 }
+
+// standing reports whether some request has waited for maxWait.
+func (log *logCredit) standing() bool { return log.waited > maxWait }
 
 // A pace is how fast a queue moves. It has the bytes that left in the period that began at since, and in the two before.
 type pace struct {
@@ -137,7 +142,7 @@ func (l *Ledger) Held() int { return l.held.InUse() }
 
 // Standing reports whether some log's appends wait here for over a second before they get credit.
 func (l *Ledger) Standing() bool {
-	return slices.ContainsFunc(l.queued, func(log *logCredit) bool { return log.standing || log.crowded })
+	return slices.ContainsFunc(l.queued, func(log *logCredit) bool { return log.standing() || log.crowded })
 }
 
 // fits reports whether a log has credit for the request that is next in turn. The queue always has a quarter of the limit,
@@ -163,7 +168,7 @@ func (l *Ledger) leave(a *Account) {
 	log.backlog -= a.claim.bytes
 	l.waiting.Add(log.id, -a.claim.memory())
 	if len(log.queue) == 0 {
-		log.standing, log.places = false, nil
+		log.waited = 0
 		l.relieve(log)
 		l.queued = slices.DeleteFunc(l.queued, func(other *logCredit) bool { return other == log })
 	}
@@ -215,7 +220,6 @@ func (l *Ledger) sweep() {
 	for _, a := range refused {
 		if a.place > 0 { // The holder of an earlier account may have closed this one.
 			l.leave(a)
-			a.keepPlace()
 			a.holder.Credited(ErrRefused)
 		}
 	}
@@ -227,21 +231,23 @@ func (l *Ledger) sweep() {
 
 // judge takes stock of a log's queue, and returns the accounts to refuse.
 func (l *Ledger) judge(log *logCredit) (refused []*Account) {
-	stuck := l.clock-log.answered > maxWait && !l.limit(log.name).Slow
-	var longest time.Duration
+	var silent, longest time.Duration
+	if !l.limit(log.name).Slow {
+		silent = l.clock - log.answered
+	}
 	var newcomers []*Account
 	for _, a := range log.queue {
 		switch waited := l.clock - a.claim.since; {
-		case waited > maxStreamWait, waited > maxWait && (stuck || !a.stream):
+		case a.givesUp(waited, silent):
 			refused = append(refused, a)
-		case waited <= sweepEvery && !a.identified():
+		case waited <= sweepEvery && !a.patient:
 			newcomers = append(newcomers, a)
 		default:
 			longest = max(longest, waited)
 		}
 	}
 	wait := log.pace.wait(l.clock, log.backlog)
-	if log.standing = longest > maxWait; log.standing {
+	if log.waited = longest; log.standing() {
 		log.stood, log.crowded = l.clock, log.crowded || max(wait, longest) > crowdedWait
 	} else if l.clock-log.stood > crowdedWait {
 		log.crowded = false

@@ -44,6 +44,12 @@ func (r *rig) stream(log string) *client {
 	return c
 }
 
+func (r *rig) patient(log string) *client {
+	c := &client{rig: r}
+	c.Account = r.Patient(log, c)
+	return c
+}
+
 func (c *client) Credited(err error) {
 	c.waiting, c.err = false, err
 	c.news.Broadcast()

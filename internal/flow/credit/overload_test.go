@@ -14,7 +14,6 @@ import (
 type slowLog struct {
 	*rig
 	free     time.Time
-	writers  int
 	refusals int
 }
 
@@ -31,17 +30,14 @@ func (l *slowLog) answer(t *loop.Task, c *client, turns int) {
 // crowd has some writers send a backlog each, as the clients do. It returns the longest that any went without an answer.
 func (l *slowLog) crowd(t *loop.Task, writers, turns int) (longest time.Duration) {
 	_ = loop.Each(t, make([]int, writers), func(t *loop.Task, _, _ int) error {
-		l.writers++
-		id, c := Writer{byte(l.writers), byte(l.writers >> 8)}, l.stream("log")
-		c.Identify(id)
+		c := l.patient("log")
 		for left, next := turns, 1; left > 0; {
 			began := t.Now()
 			for c.take(next*api.TurnBytes).wait(t) != nil {
 				l.refusals++
 				c.Close()
 				t.Sleep(100 * time.Millisecond)
-				c = l.stream("log")
-				c.Identify(id)
+				c = l.patient("log")
 			}
 			l.answer(t, c, next)
 			longest, left = max(longest, t.Since(began)), left-next
@@ -65,13 +61,33 @@ func TestWritersThatTakeTurnsEachHaveAnAnswerWithinSeconds(t *testing.T) {
 	})
 }
 
-// One turn for each writer takes 9 s, which is longer than a request may wait. The writers
+// One turn for each writer takes 9 s, which is longer than a request without tokens may wait. The writers
 // that are answered before the log is crowded send their whole backlogs, which take 2 s more.
-func TestARefusedWriterKeepsItsPlace(t *testing.T) {
+func TestAWriterWithTokensKeepsItsTurnHoweverLongThatTakes(t *testing.T) {
 	runSlowLog(t, func(l *slowLog) {
 		require.Less(t, l.crowd(l.Task, 1080, 5), 12*time.Second)
-		require.NotZero(t, l.refusals)
+		require.Zero(t, l.refusals)
 		require.Empty(t, l.logs)
+	})
+}
+
+func TestAWriterWithTokensIsRefusedOnlyOnceItsLogIsStuck(t *testing.T) {
+	const moves = 20 * time.Second
+	run(t, 1, func(r *rig) {
+		holder, small := r.stream("log").take(megabyte), r.stream("log")
+		began, c := r.Now(), r.patient("log").expect(megabyte)
+		for r.Since(began) < moves {
+			small.take(Overhead)
+			r.Sleep(2 * time.Second)
+			small.Give(Overhead)
+		}
+		require.True(t, c.waiting)
+		require.InDelta(t, moves, c.Waited(), float64(sweepEvery))
+		require.True(t, r.Standing())
+		require.Equal(t, ErrRefused, c.wait(r.Task))
+		require.InDelta(t, moves+stuckFor, r.Since(began), float64(2*sweepEvery))
+		require.False(t, r.Standing())
+		holder.Give(megabyte)
 	})
 }
 

@@ -7,6 +7,9 @@ const idleItems = 1024
 // A Queue keeps its items side by side in one array, and moves them to its start when they reach its end.
 // The zero value is an empty queue.
 type Queue[T any] struct {
+	// IdleItems, if larger than the usual, is the most room that this queue keeps while it is empty.
+	IdleItems int
+
 	array []T
 	head  int // the items before this one have left
 }
@@ -33,7 +36,7 @@ func (q *Queue[T]) Pop() T {
 	item := q.array[q.head]
 	q.array[q.head] = none
 	if q.head++; q.head == len(q.array) {
-		if q.array, q.head = q.array[:0], 0; cap(q.array) > idleItems {
+		if q.array, q.head = q.array[:0], 0; cap(q.array) > max(idleItems, q.IdleItems) {
 			q.array = nil
 		}
 	}

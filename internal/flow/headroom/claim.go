@@ -11,23 +11,20 @@ import (
 )
 
 // A follower that is far behind must gain on its log, though history may be held at its least share for good: on a busy machine
-// frames are late whatever is sent. So claims have a limit of their own, which falls only for a queue that shows a full link.
+// frames are late whatever is sent. So claims have a limit of their own, which falls only for a queue that shows a full link or disk.
 // Such a queue stands, as in CoDel (RFC 8289): no frame passes promptly. And it is longer than the node's own waits for a processor explain.
 
 const (
 	// CatchUpFactor is how many times its log's rate a reader needs that is behind.
-	CatchUpFactor = 1.5
+	CatchUpFactor = 2.5
 	// A queue stands if it has lasted for so many intervals. The claims' limit falls while one is claimTarget longer than the base.
 	standingIntervals            = 3
 	claimTarget                  = 2 * target
 	claimDecrease, claimIncrease = 0.7, 1.1
 	// The limit rises only to maxUnclaimed times what is met, since readers in arrears take all the rest in one burst.
 	maxUnclaimed = 1.25
-	// A round trip waits for a processor about waitsPerTrip times. The longest such wait fades over about
-	// lateMemory samples, and counts as at most maxLate, so that one pause of the node does not excuse every queue for long.
-	waitsPerTrip        = 4
-	sampleEvery         = interval / 5
-	lateMemory, maxLate = 128, 250 * time.Millisecond
+	// The queues are sampled this often, while there is traffic.
+	sampleEvery = interval / 5
 	// The base is a queue that goes on standing while the claims get next to nothing, and so is not of their making.
 	// Each claimant has a socket whose buffer must drain first, so that takes drainTime for each, up to longestDrain.
 	drainTime, longestDrain = 12 * interval, 6 * time.Second
@@ -65,13 +62,12 @@ type claims struct {
 	made time.Time
 	due  map[Claimant]time.Time
 
-	// late is the longest that this node has lately waited for a processor.
-	late       time.Duration
-	nextSample loop.Alarm
+	// busy is when the node last waited for a processor or its disk.
+	busy time.Time
 
-	// frames is the queue of any frame, and appends that of the appends alone.
-	frames, appends standingQueue
-	base            time.Duration
+	// frames is the queue of any frame, appends that of the appends alone, and syncs that of the disk.
+	frames, appends, syncs standingQueue
+	base                   time.Duration
 	// suspected is when readers could last have been the cause of a queue.
 	suspected time.Time
 }
@@ -90,12 +86,21 @@ func (q *standingQueue) endInterval(waited time.Duration) time.Duration {
 	return least
 }
 
+func (c *claims) sample(now time.Time, p Pressure, appendsQueued time.Duration) {
+	c.frames.note(p.Link)
+	c.appends.note(appendsQueued)
+	c.syncs.note(p.Disk)
+	if p.Processor > target || p.Disk > diskTarget {
+		c.busy = now
+	}
+}
+
 // adjust sets the limit at the end of an interval. Crowded is set if history has more than it would beside a standing queue.
-func (c *claims) adjust(now time.Time, elapsed, queued, appendsQueued time.Duration, crowded bool, share float64) {
+func (c *claims) adjust(now time.Time, elapsed time.Duration, p Pressure, appendsQueued time.Duration, crowded bool, share float64) {
 	c.met.endInterval(elapsed)
 	maps.DeleteFunc(c.due, func(_ Claimant, due time.Time) bool { return now.Sub(due) > longestDrain })
-	excused := waitsPerTrip * c.late
-	standing, starving := c.frames.endInterval(queued)-excused, c.appends.endInterval(appendsQueued)-excused > starvingQueue
+	standing := max(p.onLink(c.frames.endInterval(p.Link)), c.syncs.endInterval(p.Disk))
+	starving := p.onLink(c.appends.endInterval(appendsQueued)) > starvingQueue
 	if crowded || c.met.rate > share {
 		c.suspected = now
 	} else if now.Sub(c.suspected).Abs() > min(drainTime*time.Duration(max(len(c.due), 1)), longestDrain) {
@@ -110,36 +115,19 @@ func (c *claims) adjust(now time.Time, elapsed, queued, appendsQueued time.Durat
 	case c.onlyBusy(now):
 		c.limit = math.MaxInt64
 	case c.limit >= maxUnclaimed*c.met.rate+share:
-	case queued-excused <= c.base+claimTarget:
+	case p.onLink(p.Link) <= c.base+claimTarget:
 		c.limit = max(claimIncrease*c.limit, share/2)
 	}
 }
 
-// onlyBusy reports whether the node waits for processors, and has lately had no queue that this does not explain. Such
+// onlyBusy reports whether the node waits for processors or its disk, and has lately had no long queue that this does not explain. Such
 // a node sends in bursts, and could use only a small part of any limit, so each claim's own rate is its only bound.
 func (c *claims) onlyBusy(now time.Time) bool {
-	return c.late > target && now.Sub(c.cut).Abs() > longestDrain
+	return now.Sub(c.busy).Abs() < memory && now.Sub(c.cut).Abs() > longestDrain
 }
 
-// OnlyBusy reports whether this node holds readers back, and has found that it is short of processor time and not of room on its link.
+// OnlyBusy reports whether this node has found that it is short of processor time or has a busy disk, and is not short of room on its link.
 func (l *Limiter) OnlyBusy() bool { return l != nil && l.claims.onlyBusy(l.loop.Now()) }
-
-// watch samples the queues, and how late this node's timers are, for as long as there are claims, or history that was held back is still read.
-func (l *Limiter) watch() {
-	due := l.loop.Now().Add(sampleEvery)
-	l.claims.nextSample.Set(l.loop, sampleEvery, func() {
-		c, now := &l.claims, l.loop.Now()
-		c.late = max(c.late-c.late/lateMemory, min(now.Sub(due), maxLate))
-		queued, appendsQueued := l.queues()
-		c.frames.note(queued)
-		c.appends.note(appendsQueued)
-		if l.adjust(now); len(c.due) > 0 || l.sendsHistory() {
-			l.watch()
-		} else {
-			c.late = 0
-		}
-	})
-}
 
 // WaitFor is [Limiter.Wait] for a reader of history that may have a claim.
 func (l *Limiter) WaitFor(t *loop.Task, c Claim, bytes int) {
@@ -202,7 +190,6 @@ func (l *Limiter) untilDue(c Claim) time.Duration {
 		due = due.Add(-maxArrears)
 	}
 	l.claims.due[c.Claimant] = due
-	l.watch()
 	return 0
 }
 

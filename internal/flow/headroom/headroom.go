@@ -1,17 +1,19 @@
-// Package headroom limits what a node sends to readers to what the appends leave of its link.
+// Package headroom limits a node's readers and repair to what the appends leave of its link, its processors and its disk.
 //
-// Nobody knows a link's capacity, and on virtual machines it drifts. But when it is exceeded, frames queue. So the limit falls
-// while they queue and rises while they do not, as with LEDBAT (RFC 6817). The heartbeats show a queue on any node's link.
-// The appender measures its replicas' too, since a link that queues each connection apart lets heartbeats pass.
+// Nobody knows those capacities, and on virtual machines they drift. But when one is exceeded, work waits, and package health
+// measures that as a [Pressure]. So the limit falls while work waits and rises while it does not, as with LEDBAT (RFC 6817).
+// The appender measures its replicas' links too, since a link that queues each connection apart lets heartbeats pass.
 //
 // Readers of history fill any link, so they are limited on every node while some log is in use: any node may be a writer's gateway,
-// and a replica after the next roll. Followers want no more than the log's rate, and are limited only on a node that takes appends.
+// and a replica after the next roll. Followers at the tail want no more than the log's rate, and to hold them back only makes
+// more work later. So they are limited only on a node that takes appends over a link that is full, or for a backlog (backlog.go).
 //
-// Reads must finish too, so there are shares that are sent whatever the limit is: for history and for followers, to the node's own clients
-// and to other nodes. The last has a little more than the log's own rate besides, which is what all its stripe servers need together.
-// Followers have the larger shares. On a machine that is short of processor time frames queue whatever it sends, so the limit stays at its
-// least, and a follower that gets less than the log's rate falls behind for good. One that is far behind reads as history does, but has a [Claim].
-// Trims may wait for any reader. So at a node that is [Limiter.OnlyBusy] every reader has a claim, and the other nodes' share of history is as large as one.
+// Reads must finish too, so there are shares that are sent whatever the limit is: for history and for followers,
+// both to the node's own clients and to other nodes. The last has a little more than the log's own rate besides, which is what all its stripe
+// servers need together. A follower that is far behind reads as history does, but has a [Claim]. Trims may wait for any
+// reader. So at a node that is [Limiter.OnlyBusy] every reader has a claim, and the other nodes' share of history is as large as one.
+//
+// Repair has a rate of its own, and a [Slowdown] by the same measure.
 package headroom
 
 import (
@@ -32,6 +34,10 @@ const (
 	DefaultFollowShare = 32 << 20
 	// Frames that queue for longer than target lower the limit.
 	target = 10 * time.Millisecond
+	// So do syncs that wait for longer than diskTarget, but only as far as diskFloor, since some disks are that uneven by themselves.
+	diskTarget, diskFloor = 2 * time.Millisecond, 32 << 20
+	// A round trip waits for a processor about waitsPerTrip times.
+	waitsPerTrip = 4
 	// The limit is set anew at every interval, to a fraction of what was sent or to a little more than it was.
 	interval           = 25 * time.Millisecond
 	decrease, increase = 0.8, 1.05
@@ -50,6 +56,17 @@ const (
 	// The stripe servers may fetch each appended byte so many times. A batch that two stripes share is fetched twice.
 	fetchesPerAppend = 1.25
 )
+
+// A Pressure is how long a node's work waits for each thing that its appends share with the rest.
+type Pressure struct {
+	// Processor is the longest recent wait. Link is that of a round trip, whose waits for processors it includes. Disk is that of a sync.
+	Processor, Link, Disk time.Duration
+}
+
+// onLink returns the part of a frame's wait that the processors do not explain. It is negative if they would explain more.
+func (p Pressure) onLink(waited time.Duration) time.Duration {
+	return waited - waitsPerTrip*p.Processor
+}
 
 // A bucket is a token bucket that may go into debt, so that a read of any size gets through in the end.
 type bucket float64
@@ -77,8 +94,8 @@ type Limiter struct {
 	// MinShare is the least that a share is, and FollowShare the least for followers, in bytes a second.
 	MinShare, FollowShare float64
 
-	loop *loop.Loop
-	link func() (queued time.Duration, inUse bool)
+	loop     *loop.Loop
+	pressure func() (_ Pressure, inUse bool)
 	// limit is in bytes a second. It is infinite until frames have first queued, or history has been read.
 	limit    float64
 	starting bool
@@ -88,8 +105,8 @@ type Limiter struct {
 	followingClients, historyClients line
 	filled, appended, sentHistory    time.Time
 
-	// adjusted is when the present interval began.
-	adjusted time.Time
+	// adjusted is when the present interval began, and sampled when the pressure was last read. The link last had a queue at linkFull.
+	adjusted, sampled, linkFull time.Time
 	// queued is what an append said at the time told.
 	queued time.Duration
 	told   time.Time
@@ -98,11 +115,12 @@ type Limiter struct {
 	claims             claims
 	// claimants are the clients that wait for their claims to be met, in turn.
 	claimants list.List
+	backlog   backlog
 }
 
-// New returns a limiter that has seen no append. Link says whether any log is in use, and if so how long frames wait on the node's link.
-func New(l *loop.Loop, link func() (queued time.Duration, inUse bool)) *Limiter {
-	return &Limiter{MinShare: DefaultMinShare, FollowShare: DefaultFollowShare, loop: l, link: link, limit: math.Inf(1), claims: claims{due: map[Claimant]time.Time{}}}
+// New returns a limiter that has seen no append. Pressure also says whether any log is in use.
+func New(l *loop.Loop, pressure func() (_ Pressure, inUse bool)) *Limiter {
+	return &Limiter{MinShare: DefaultMinShare, FollowShare: DefaultFollowShare, loop: l, pressure: pressure, limit: math.Inf(1), claims: claims{due: map[Claimant]time.Time{}}}
 }
 
 // Appended takes note of an append, and of how long its segment's appends have lately queued on the
@@ -129,20 +147,28 @@ func (l *Limiter) sendsHistory() bool { return l.loop.Since(l.sentHistory) <= re
 
 func (l *Limiter) share() float64 { return max(shareOfAppends*l.taken.rate, l.MinShare) }
 
-// queues returns how long any frames now wait, and how long the appends do.
-func (l *Limiter) queues() (queued, appendsQueued time.Duration) {
+// queues returns the node's pressure, whose Link is the longest that any frames now wait, and how long the appends do.
+func (l *Limiter) queues() (p Pressure, appendsQueued time.Duration) {
 	if l.takesAppends() || l.sendsHistory() {
-		queued, _ = l.link()
+		p, _ = l.pressure()
 	}
 	if l.takesAppends() {
 		appendsQueued = l.queued
-		queued = max(queued, l.queued)
+		p.Link = max(p.Link, l.queued)
 	}
-	return queued, appendsQueued
+	return p, appendsQueued
 }
 
 // adjust sets the limit anew if an interval is over.
 func (l *Limiter) adjust(now time.Time) {
+	if now.Sub(l.sampled).Abs() < sampleEvery {
+		return
+	}
+	p, appendsQueued := l.queues()
+	l.claims.sample(now, p, appendsQueued)
+	if l.sampled = now; p.onLink(p.Link) > target {
+		l.linkFull = now
+	}
 	elapsed := now.Sub(l.adjusted).Abs()
 	if elapsed < interval {
 		return
@@ -150,15 +176,16 @@ func (l *Limiter) adjust(now time.Time) {
 	l.sent.endInterval(elapsed)
 	l.taken.endInterval(elapsed)
 	l.ended.endInterval(elapsed)
-	queued, appendsQueued := l.queues()
 	crowded := l.limit > 2*l.share() || l.claims.onlyBusy(now) && l.history <= 0
-	l.claims.adjust(now, elapsed, queued, appendsQueued, crowded, l.share())
-	if queued > target {
+	l.claims.adjust(now, elapsed, p, appendsQueued, crowded, l.share())
+	if p.Link > target {
 		factor := decrease
 		if len(l.claims.due) == 0 { // Claims keep a longer queue on purpose, which says nothing of how far this limit is too high.
-			factor = min(decrease, max(float64(target)/float64(queued), deepestDecrease))
+			factor = min(decrease, max(float64(target)/float64(p.Link), deepestDecrease))
 		}
 		l.limit, l.starting = max(factor*min(l.limit, l.sent.rate), l.share()), false
+	} else if p.Disk > diskTarget && l.limit >= diskFloor {
+		l.limit, l.starting = max(decrease*min(l.limit, l.sent.rate), diskFloor), false
 	} else if used := l.limit < maxUnused*l.sent.rate; used && l.starting {
 		l.limit *= startIncrease
 	} else if used || !l.sendsHistory() {
@@ -229,12 +256,12 @@ func inTurn(t *loop.Task, waiting *list.List, f func()) {
 
 // limits reports whether a class of reads is subject to the limit now.
 func (l *Limiter) limits(class loglet.Class) bool {
-	if l.takesAppends() {
+	if class == loglet.Follow {
+		return l.takesAppends() && l.loop.Since(l.linkFull).Abs() <= restartAfter
+	} else if l.takesAppends() {
 		return true
-	} else if class != loglet.History {
-		return false
 	}
-	_, inUse := l.link()
+	_, inUse := l.pressure()
 	return inUse
 }
 
@@ -249,7 +276,7 @@ func (l *Limiter) beginHistory(class loglet.Class) {
 }
 
 func (l *Limiter) take(share *bucket, class loglet.Class, bytes int) bool {
-	now, limited := l.loop.Now(), l.limits(class)
+	now := l.loop.Now()
 	l.adjust(now)
 	l.beginHistory(class)
 	elapsed := min(now.Sub(l.filled).Abs(), time.Second)
@@ -265,13 +292,10 @@ func (l *Limiter) take(share *bucket, class loglet.Class, bytes int) bool {
 	l.historyClients.share.fill(l.share(), elapsed)
 
 	switch {
-	case !limited:
+	case !l.limits(class):
 	case *share > 0:
 		*share -= bucket(bytes)
 	case l.spare <= 0:
-		if class == loglet.History {
-			l.watch()
-		}
 		return false
 	}
 	l.spare = max(l.spare-bucket(bytes), min(l.spare, -bucket(bytes))) // What is sent beyond the limit must not pile up debt.

@@ -26,7 +26,10 @@ type load struct {
 	class    loglet.Class
 }
 
-func idle() (time.Duration, bool) { return 0, false }
+func idle() (Pressure, bool) { return Pressure{}, false }
+
+// link is the pressure of a node that waits for nothing else.
+func link(queued time.Duration) Pressure { return Pressure{Link: queued} }
 
 // run returns the megabytes a second that the readers got.
 func (w load) run(t *loop.Task, l *Limiter, d time.Duration) float64 {
@@ -91,7 +94,7 @@ func TestTheShareGrowsWithTheAppends(t *testing.T) {
 
 func TestANodeWithoutAppendsLimitsOnlyHistory(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l := New(task.Loop, func() (time.Duration, bool) { return 2 * target, true })
+		l := New(task.Loop, func() (Pressure, bool) { return link(2 * target), true })
 		require.EqualValues(t, 1000*demand, load{class: loglet.Follow}.run(task, l, time.Second))
 		require.EqualValues(t, mb, l.Portion(loglet.Follow, mb))
 		require.Greater(t, load{appends: true, class: loglet.Follow}.run(task, l, interval), 500.0*demand, "followers alone have lowered the limit")
@@ -112,7 +115,7 @@ func TestANodeWithoutAppendsLimitsOnlyHistory(t *testing.T) {
 
 func TestReadersOfHistoryGetNoRateThatHasNotBeenTried(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l, history := New(task.Loop, func() (time.Duration, bool) { return 0, true }), load{class: loglet.History}
+		l, history := New(task.Loop, func() (Pressure, bool) { return link(0), true }), load{class: loglet.History}
 		l.Allow(loglet.History, 1)
 		for range 10 * time.Second / interval {
 			task.Sleep(interval)
@@ -134,7 +137,7 @@ func TestReadersOfHistoryGetNoRateThatHasNotBeenTried(t *testing.T) {
 // The queue is not the readers' doing, and the node takes few appends itself: it serves stripes of another log.
 func TestFollowersKeepUpOnAMachineThatIsShortOfProcessorTime(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l := New(task.Loop, func() (time.Duration, bool) { return 2 * target, true })
+		l := New(task.Loop, func() (Pressure, bool) { return link(2 * target), true })
 		sent := map[loglet.Class]int{}
 		for _, class := range []loglet.Class{loglet.Follow, loglet.History} {
 			client := task.Go(func(t *loop.Task) {
@@ -158,7 +161,7 @@ func TestFollowersKeepUpOnAMachineThatIsShortOfProcessorTime(t *testing.T) {
 func TestAFollowerThatIsFarBehindGetsWhatItClaimsAndLittleMore(t *testing.T) {
 	for _, rate := range []float64{8 * mb, 4 * DefaultFollowShare} {
 		looptest.Run(t, func(task *loop.Task) {
-			l := New(task.Loop, func() (time.Duration, bool) { return 2 * target, true })
+			l := New(task.Loop, func() (Pressure, bool) { return link(2 * target), true })
 			sent := map[string]float64{}
 			reader := func(name string, rate float64, read func(*loop.Task, Claim) bool) *loop.Task {
 				return task.Go(func(t *loop.Task) {
@@ -191,7 +194,7 @@ func TestAFollowerThatIsFarBehindGetsWhatItClaimsAndLittleMore(t *testing.T) {
 // The follower at the tail may be another log's.
 func TestFollowersThatAreFarBehindDoNotStarveOneAtTheTail(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l := New(task.Loop, func() (time.Duration, bool) { return 2 * target, true })
+		l := New(task.Loop, func() (Pressure, bool) { return link(2 * target), true })
 		var atTail, behind float64
 		repeat := func(f func(*loop.Task)) *loop.Task {
 			return task.Go(func(t *loop.Task) {
@@ -217,7 +220,7 @@ func TestFollowersThatAreFarBehindDoNotStarveOneAtTheTail(t *testing.T) {
 func TestFollowersThatAreFarBehindYieldToAppendsOnAFullLink(t *testing.T) {
 	for _, queued := range []struct{ heartbeats, appends time.Duration }{{heartbeats: time.Second}, {appends: time.Second}} {
 		looptest.Run(t, func(task *loop.Task) {
-			l := New(task.Loop, func() (time.Duration, bool) { return queued.heartbeats, true })
+			l := New(task.Loop, func() (Pressure, bool) { return link(queued.heartbeats), true })
 			var toClients, toNodes float64
 			repeat := func(f func(*loop.Task)) *loop.Task {
 				return task.Go(func(t *loop.Task) {
@@ -260,7 +263,7 @@ func TestClaimsFillALinkWithoutMakingALongQueue(t *testing.T) {
 			const appends, capacity = 4 * mb, 12 * mb
 			var queued, longest time.Duration
 			send := func(bytes int) { queued += time.Duration(bytes) * time.Second / capacity }
-			l, sent := New(task.Loop, func() (time.Duration, bool) { return queued, true }), 0
+			l, sent := New(task.Loop, func() (Pressure, bool) { return link(queued), true }), 0
 			defer task.Every(time.Millisecond, func() {
 				send(appends / 1000)
 				queued, longest = max(queued-time.Millisecond, 0), max(longest, queued)
@@ -283,11 +286,11 @@ func TestClaimsFillALinkWithoutMakingALongQueue(t *testing.T) {
 
 func TestAChangeOfTheRelayDoesNotHideAQueue(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l := New(task.Loop, func() (time.Duration, bool) { return 0, true })
+		l := New(task.Loop, func() (Pressure, bool) { return link(0), true })
 		queuedAfter := func(told time.Duration) time.Duration {
 			l.Appended(1<<10, true, told)
-			queued, _ := l.queues()
-			return queued
+			p, _ := l.queues()
+			return p.Link
 		}
 		require.Equal(t, 12*target, queuedAfter(12*target))
 		require.Equal(t, 12*target, queuedAfter(-5*target))
@@ -298,7 +301,7 @@ func TestAChangeOfTheRelayDoesNotHideAQueue(t *testing.T) {
 
 func TestEvenAFewClaimsYieldToAppendsThatStarve(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l, sent := New(task.Loop, func() (time.Duration, bool) { return 0, true }), 0.0
+		l, sent := New(task.Loop, func() (Pressure, bool) { return link(0), true }), 0.0
 		defer task.Every(time.Millisecond, func() { l.Appended(1<<10, true, time.Second) }).Cancel()
 		for i := range uint64(8) {
 			defer task.Go(func(t *loop.Task) {
@@ -317,7 +320,7 @@ func TestEvenAFewClaimsYieldToAppendsThatStarve(t *testing.T) {
 // A machine that is very busy has long queues, whatever it sends.
 func TestALoneFollowerKeepsItsClaimHoweverLongFramesQueue(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		l, began := New(task.Loop, func() (time.Duration, bool) { return time.Second, true }), task.Now()
+		l, began := New(task.Loop, func() (Pressure, bool) { return link(time.Second), true }), task.Now()
 		for range 36 * mb / minPortion {
 			l.WaitFor(task, Claim{Rate: 12 * mb}, minPortion)
 		}
@@ -329,7 +332,7 @@ func TestALoneFollowerKeepsItsClaimHoweverLongFramesQueue(t *testing.T) {
 func TestManyFollowersCatchUpInTurnOnAMachineThatIsVeryBusy(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		const followers, logRate = 12, mb
-		l, began, behind := New(task.Loop, func() (time.Duration, bool) { return time.Second, true }), task.Now(), followers
+		l, began, behind := New(task.Loop, func() (Pressure, bool) { return link(time.Second), true }), task.Now(), followers
 		for i := range uint64(followers) {
 			defer task.Go(func(t *loop.Task) {
 				for read := 0.0; read < 20*mb+logRate*t.Since(began).Seconds(); read += minPortion {
@@ -347,11 +350,11 @@ func TestManyFollowersCatchUpInTurnOnAMachineThatIsVeryBusy(t *testing.T) {
 func TestAReplicaMeetsOneClaimThoughDelaysComeInBursts(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		began := task.Now()
-		l := New(task.Loop, func() (time.Duration, bool) {
+		l := New(task.Loop, func() (Pressure, bool) {
 			if task.Since(began)%(200*time.Millisecond) < 50*time.Millisecond {
-				return 100 * time.Millisecond, true
+				return link(100 * time.Millisecond), true
 			}
-			return 0, true
+			return link(0), true
 		})
 		const seconds, eachSecond = 20, 200
 		claim, sent := Claim{Claimant{Name: "node"}, 12 * mb}, 0.0
@@ -372,7 +375,7 @@ func TestFollowersAllGainOnANodeThatWaitsForProcessors(t *testing.T) {
 		const rate, lasting = 12 * mb, 7 * time.Second
 		began, sent := task.Now(), make([]float64, 4)
 		queued := func() time.Duration { return 30*time.Millisecond + task.Since(began)%time.Second/6 }
-		l := New(task.Loop, func() (time.Duration, bool) { return queued(), true })
+		l := New(task.Loop, func() (Pressure, bool) { return Pressure{Processor: 55 * time.Millisecond, Link: queued()}, true })
 		for i := range sent {
 			defer task.Go(func(t *loop.Task) {
 				for ; ; sent[i] += minPortion {
@@ -394,7 +397,7 @@ func TestAReplicaThatOnlyWaitsForProcessorsLetsHistoryGainOnTheLog(t *testing.T)
 	looptest.Run(t, func(task *loop.Task) {
 		const logRate = 7 * mb
 		queued := 100 * time.Millisecond
-		l := New(task.Loop, func() (time.Duration, bool) { return queued, true })
+		l := New(task.Loop, func() (Pressure, bool) { return Pressure{Processor: 30 * time.Millisecond, Link: queued}, true })
 		rateOver := func(lasting time.Duration) (rate float64) {
 			for began := task.Now(); task.Since(began) < lasting; looptest.Pause(task, 30*time.Millisecond) {
 				for range 8 {
@@ -412,5 +415,26 @@ func TestAReplicaThatOnlyWaitsForProcessorsLetsHistoryGainOnTheLog(t *testing.T)
 		queued = 300 * time.Millisecond
 		rateOver(time.Second)
 		require.Less(t, rateOver(5*time.Second), 1.1*DefaultMinShare, "its waits do not explain that queue")
+	})
+}
+
+func TestHistoryYieldsToSyncsThatWaitButFollowersDoNot(t *testing.T) {
+	for class, want := range map[loglet.Class]float64{loglet.History: diskFloor / mb, loglet.Follow: 1000 * demand} {
+		looptest.Run(t, func(task *loop.Task) {
+			var p Pressure
+			l, w := New(task.Loop, func() (Pressure, bool) { return p, true }), load{appends: true, class: class}
+			w.run(task, l, 2*time.Second)
+			require.EqualValues(t, 1000*demand, w.run(task, l, time.Second))
+			p.Disk = 2 * diskTarget
+			w.run(task, l, time.Second)
+			require.InEpsilon(t, want, w.run(task, l, time.Second), 0.25, class)
+		})
+	}
+}
+
+func TestFollowersAtTheTailAreNotHeldBackByWaitsForAProcessor(t *testing.T) {
+	looptest.Run(t, func(task *loop.Task) {
+		l := New(task.Loop, func() (Pressure, bool) { return Pressure{Processor: target, Link: 3 * target}, true })
+		require.EqualValues(t, 1000*demand, load{appends: true, queued: 3 * target, class: loglet.Follow}.run(task, l, 2*time.Second))
 	})
 }

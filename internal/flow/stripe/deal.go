@@ -17,6 +17,8 @@ type penalty struct {
 	limit, resume int
 	until         time.Duration
 	strikes       int
+	// guessed is set if the server was not waited for long.
+	guessed bool
 }
 
 // A dealer gives each slot to a server.
@@ -29,8 +31,8 @@ type dealer struct {
 }
 
 // servers returns those that the reader would rather use, and the others that it may.
-func (d *dealer) servers() (near, far []string) {
-	for i, node := range d.advice.Servers {
+func (d *dealer) servers(among []string) (near, far []string) {
+	for i, node := range among {
 		switch {
 		case node == "" || !d.usable(node):
 		case d.zone != "" && i < len(d.advice.Zones) && d.advice.Zones[i] == d.zone:
@@ -57,8 +59,8 @@ func (d *dealer) limit(node string) int {
 
 // deal returns each slot's server, or false if every server has failed. The near servers take turns, so readers
 // agree on every slot but those that a penalty has moved. Each of those goes to the server that has the most room.
-func (d *dealer) deal() (owners [Slots]string, ok bool) {
-	near, far := d.servers()
+func (d *dealer) deal(among []string) (owners [Slots]string, ok bool) {
+	near, far := d.servers(among)
 	held := map[string]int{}
 	for slot := range owners {
 		// A server that is limited keeps slots from all through the cycle, so that its work does not come in one burst.
@@ -101,7 +103,7 @@ func (d *dealer) penalize(node string, limit, resume int, now time.Duration) {
 	} else if limit == 0 {
 		p.strikes = min(p.strikes+1, maxStrikes)
 	}
-	p.limit, p.resume, p.until = limit, resume, now+penaltyTime<<p.strikes
+	p.limit, p.resume, p.until, p.guessed = limit, resume, now+penaltyTime<<p.strikes, false
 }
 
 // relent gives more slots to each server whose penalty is over. It reports whether there was one.

@@ -1,8 +1,6 @@
 package stripe
 
 import (
-	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -10,18 +8,10 @@ import (
 )
 
 const (
-	// A server is late once later entries have waited lateAfter for it. While servers keep being late, the
-	// reader's own link may be full, or all the servers may be. The reader is then slower to blame one, and takes less from it.
-	lateAfter   = 50 * time.Millisecond
-	troubledFor = time.Second
-	// On busy machines every server is late by turns, and to move slots would only add work. So a server
-	// must also be lateFactor times as late as most others have been. What they have been halves in each latenessHalfLife.
-	lateFactor       = 3
-	latenessHalfLife = 2 * time.Second
-	// If little has come for giveUpAfter, the log has gone quiet or the cluster is in trouble. One stream does better in both cases.
-	giveUpAfter = 500 * time.Millisecond
-	// A reader of history waits historyFactor times as long, both for one server and for all.
-	historyFactor = 4
+	// If little has come for quietAfter and the log is not known to be ahead, it has gone quiet, and one stream does better.
+	// Otherwise the reader gives its stripes up only after giveUpAfter, which is longer than it waits for one server.
+	quietAfter  = 500 * time.Millisecond
+	giveUpAfter = condemnAfter + quietAfter
 	// Slots are taken from a server that is not late at most once in reviewEvery, since that costs a connection.
 	reviewEvery = time.Second
 	// maxPerNode bounds the requests that one server has.
@@ -39,6 +29,8 @@ type Chunk[T any] struct {
 	Entries         T
 	Position, Count uint64
 	Bytes           int
+	// Skip is set by [Schedule.Next]. So many of Entries lie before Position, since another request has brought them too.
+	Skip uint64
 	// Segment is the ID of the segment that has the entries.
 	Segment uint64
 	// NextSlot is the slot of the batch after them.
@@ -56,24 +48,35 @@ type Request[T any] struct {
 	// That is with ending set if the node is about to end the request by itself, which would save the connection.
 	Cancel func(ending bool)
 
-	chunks fifo.Queue[Chunk[T]]
-	bytes  int
-	// heard is when it last brought a chunk, or began. answered is set by its first response.
-	heard    time.Duration
-	answered bool
-	// ended is set once it has brought all its entries, and dropped once the schedule has forgotten it.
+	schedule *Schedule[T]
+	chunks   fifo.Queue[Chunk[T]]
+	bytes    int
+	// heard is when it last brought a chunk, or began.
+	heard time.Duration
+	// ended is set once it has brought all its entries, and dropped once the schedule wants no more of it.
 	ended, dropped bool
 }
 
 // Full reports whether the request's connection should be left unread until the reader has taken a chunk.
-func (r *Request[T]) Full() bool { return r.bytes > maxBuffered*r.Share.Count()/Slots && !r.dropped }
+func (r *Request[T]) Full() bool {
+	room := maxBuffered
+	for _, old := range r.schedule.kept {
+		room -= old.bytes
+	}
+	return r.bytes > max(room, 0)*r.Share.Count()/Slots && !r.dropped
+}
+
+// farAhead reports whether the request has filled half of its room with chunks that are not due yet.
+func (r *Request[T]) farAhead() bool { return r.bytes > maxBuffered/2*r.Share.Count()/Slots }
 
 // A Schedule decides which node is asked for which slots, and returns their chunks in order.
 type Schedule[T any] struct {
 	dealer
-	// No two requests share a slot, so no entry comes twice.
-	requests []*Request[T]
-	batches  uint64
+	// No two of the requests share a slot. Kept has the dropped ones whose chunks the reader has yet to take.
+	requests, kept []*Request[T]
+	batches        uint64
+	// had has a position for each slot, before which the reader has taken or kept all of that slot's entries.
+	had [Slots]uint64
 	// next is the position that is due, and nextSlot is where it most likely is.
 	next     uint64
 	nextSlot int
@@ -86,11 +89,14 @@ type Schedule[T any] struct {
 	// The reader has taken so many entries since progressed.
 	progressed time.Duration
 	taken      uint64
-	// asked is when the last request began. The reader is troubled until troubledUntil.
-	asked, troubledUntil time.Duration
-	// lateness is the longest that each server has lately kept the reader waiting. It was last halved at halved.
-	lateness map[string]time.Duration
-	halved   time.Duration
+	// asked is when the last request began.
+	asked     time.Duration
+	straggler straggler
+	// owed is how much longer each server has lately been late than not.
+	owed     map[string]time.Duration
+	trailing map[string]trail
+	// dealt has the servers that the slots were last dealt among.
+	dealt []string
 	// stale is set if the requests may differ from what would be dealt now. They were last compared at reviewed.
 	stale    bool
 	reviewed time.Duration
@@ -99,18 +105,27 @@ type Schedule[T any] struct {
 // New schedules a read from a position on. It prefers the servers in a zone, if that is not empty.
 // If none of the servers is usable, as behind a load balancer, it asks home.
 func New[T any](from uint64, advice Advice, home, zone string, usable func(node string) bool) *Schedule[T] {
-	return &Schedule[T]{dealer: dealer{advice, home, zone, usable, map[string]*penalty{}}, next: from, lateness: map[string]time.Duration{}}
+	return &Schedule[T]{
+		dealer: dealer{advice, home, zone, usable, map[string]*penalty{}}, next: from, dealt: advice.Servers,
+		owed: map[string]time.Duration{}, trailing: map[string]trail{},
+	}
 }
 
-// Advise takes the advice that a request has brought, as its first response does. A slow node's may be out of date, which its commit point shows.
-func (s *Schedule[T]) Advise(r *Request[T], advice Advice) {
-	if !r.answered {
-		r.answered, s.lateness[r.Node] = true, max(s.lateness[r.Node], s.now-r.heard)
+// Advise takes the advice that a request has brought. A slow node's may be out of date, which its commit point shows.
+//
+// The cluster may doubt a node for a moment only. So a server that is no longer advised keeps its
+// slots unless it is late too, and one that is advised again gets back at once what it lost for that.
+func (s *Schedule[T]) Advise(advice Advice) {
+	if advice.Committed < s.advice.Committed || advice.Batches == 0 {
+		return
 	}
-	if advice.Committed >= s.advice.Committed && advice.Batches > 0 {
-		s.stale = s.stale || !slices.Equal(advice.Servers, s.advice.Servers) || s.misfits(advice.Batches)
-		s.advice = advice
+	for _, node := range advice.Servers {
+		if node != "" && !slices.Contains(s.advice.Servers, node) {
+			s.forgive(node)
+			s.stale = s.stale || !slices.Contains(s.dealt, node)
+		}
 	}
+	s.stale, s.advice = s.stale || s.misfits(advice.Batches), advice
 }
 
 // Servers returns those of the latest advice.
@@ -128,13 +143,17 @@ func (s *Schedule[T]) misfits(batches uint64) bool {
 func (s *Schedule[T]) Deal() (started []*Request[T]) {
 	if s.end != 0 && s.next >= s.end {
 		s.drop(true, func(*Request[T]) bool { return true })
-		s.segment, s.end = 0, 0
+		// Whatever lies beyond the end is of another history, and nothing has checked that it follows the reader's.
+		s.segment, s.end, s.kept, s.had = 0, 0, nil, [Slots]uint64{}
 	}
 	review := s.stale && s.now-s.reviewed >= reviewEvery
 	if s.over || !review && s.undealt() == 0 {
 		return nil
 	}
-	owners, ok := s.deal()
+	if review || len(s.requests) == 0 {
+		s.dealt = s.advice.Servers
+	}
+	owners, ok := s.deal(s.dealt)
 	if !ok {
 		s.over = true
 		return nil
@@ -144,13 +163,18 @@ func (s *Schedule[T]) Deal() (started []*Request[T]) {
 		shares[node] |= 1 << slot
 	}
 	if review {
-		s.stale, s.reviewed = false, s.now
-		s.drop(false, func(r *Request[T]) bool { return r.Share.Slots&^shares[r.Node] != 0 || s.misfits(s.advice.Batches) })
+		s.reviewed = s.now
+		s.redeal(shares)
 	}
-	if slices.ContainsFunc(s.requests, func(r *Request[T]) bool { return len(s.at(r.Node)) == maxPerNode && shares[r.Node]&s.undealt() != 0 }) {
-		s.drop(false, func(*Request[T]) bool { return true })
+	for _, node := range owners {
+		if shares[node]&s.undealt() != 0 && len(s.at(node)) == maxPerNode {
+			s.drop(false, func(r *Request[T]) bool { return r.Node == node })
+		}
 	}
 	if len(s.requests) == 0 {
+		if s.batches != s.advice.Batches { // The slots now have other batches.
+			copy(s.had[:], slices.Repeat([]uint64{s.resumeAt(AllSlots)}, Slots))
+		}
 		s.batches, s.stale = s.advice.Batches, false
 	}
 	alone := len(shares) == 1 && len(s.requests) == 0
@@ -160,12 +184,32 @@ func (s *Schedule[T]) Deal() (started []*Request[T]) {
 			slots &= everyFourth << (slot % maxPerNode)
 		}
 		if slots != 0 {
-			r := &Request[T]{Node: node, From: s.next, Share: Share{s.batches, slots}, heard: s.now}
+			r := &Request[T]{Node: node, From: s.resumeAt(slots), Share: Share{s.batches, slots}, schedule: s, heard: s.now}
 			s.requests, started = append(s.requests, r), append(started, r)
 			s.asked = s.now
 		}
 	}
 	return started
+}
+
+// redeal drops the requests that do not fit the servers' shares. One that is far ahead stays until the reader is level or
+// the segment ends: its socket may hold several times what it has brought, all of which would be sent again.
+func (s *Schedule[T]) redeal(shares map[string]uint64) {
+	unfit := func(r *Request[T]) bool { return r.Share.Slots&^shares[r.Node] != 0 }
+	misfits, level := s.misfits(s.advice.Batches), !slices.ContainsFunc(s.requests, (*Request[T]).farAhead)
+	s.drop(false, func(r *Request[T]) bool { return unfit(r) && !r.farAhead() || misfits && level })
+	s.stale = misfits && !level || slices.ContainsFunc(s.requests, unfit)
+}
+
+// resumeAt is the position from which some slots must be asked for.
+func (s *Schedule[T]) resumeAt(slots uint64) uint64 {
+	from := ^uint64(0)
+	for slot, had := range s.had {
+		if slots>>slot&1 != 0 {
+			from = min(from, had)
+		}
+	}
+	return max(from, s.next)
 }
 
 func (s *Schedule[T]) undealt() uint64 {
@@ -180,14 +224,30 @@ func (s *Schedule[T]) at(node string) []*Request[T] {
 	return slices.DeleteFunc(slices.Clone(s.requests), func(r *Request[T]) bool { return r.Node != node })
 }
 
-// drop cancels some requests. Whatever they have brought and the reader has not taken will be asked for again.
+// drop cancels some requests, and keeps what they have brought.
 func (s *Schedule[T]) drop(ending bool, which func(*Request[T]) bool) {
 	s.requests = slices.DeleteFunc(s.requests, func(r *Request[T]) bool {
 		if r.dropped = which(r); r.dropped {
 			r.Cancel(ending)
+			s.keep(r)
 		}
 		return r.dropped
 	})
+}
+
+// keep has a dropped request's slots asked for from its last chunk on. The end of that chunk may be the segment's.
+// A request names the segment of the entry that the reader took last, so it may skip ahead only within that segment.
+func (s *Schedule[T]) keep(r *Request[T]) {
+	if r.chunks.Len() == 0 {
+		return
+	}
+	s.kept = append(s.kept, r)
+	last := r.chunks.Items()[r.chunks.Len()-1]
+	for slot := range s.had {
+		if r.Share.Slots>>slot&1 != 0 && last.Segment == s.segment && s.segment != 0 {
+			s.had[slot] = max(s.had[slot], last.Position)
+		}
+	}
 }
 
 // Got takes a request's next chunk, and reports whether that is the one which is due.
@@ -212,35 +272,27 @@ func (s *Schedule[T]) Ended(r *Request[T], end uint64) {
 // Failed notes that a request has stopped before its end.
 func (s *Schedule[T]) Failed(r *Request[T]) {
 	if !r.dropped && !r.ended {
-		s.blame(r.Node, true)
+		s.condemn(r.Node, 0)
 	}
-}
-
-// blame takes all of a server's slots for a while, or a quarter of them.
-func (s *Schedule[T]) blame(node string, all bool) {
-	held := 0
-	for _, r := range s.at(node) {
-		held += r.Share.Count()
-	}
-	if all {
-		s.penalize(node, 0, held/2, s.now)
-	} else {
-		s.penalize(node, held*3/4, 0, s.now)
-	}
-	s.drop(false, func(r *Request[T]) bool { return r.Node == node })
 }
 
 // Next returns the chunk that is due, if it has come.
 func (s *Schedule[T]) Next() (c Chunk[T], ok bool) {
-	i := slices.IndexFunc(s.requests, func(r *Request[T]) bool { return r.chunks.Len() > 0 && r.chunks.Items()[0].Position <= s.next })
-	if i < 0 || s.over {
-		return c, false
+	for c.Position+c.Count <= s.next { // The reader may have had all of a chunk from another request.
+		r := s.due()
+		if r == nil || s.over {
+			return c, false
+		}
+		c = r.chunks.Pop()
+		r.bytes -= c.Bytes
+		s.kept = slices.DeleteFunc(s.kept, func(old *Request[T]) bool { return old.chunks.Len() == 0 })
 	}
-	r := s.requests[i]
-	c = r.chunks.Pop()
-	r.bytes -= c.Bytes
+	if c.Position < s.next {
+		c.Skip = s.next - c.Position
+		c.Position, c.Count = s.next, c.Count-c.Skip
+	}
 	// After a restore, two nodes may have different segments at one position. One stream finds out which of them the reader may have.
-	if s.over = c.Position != s.next || s.segment != 0 && c.Segment != s.segment; s.over {
+	if s.over = s.segment != 0 && c.Segment != s.segment; s.over {
 		return c, false
 	}
 	s.next, s.nextSlot, s.segment = s.next+c.Count, c.NextSlot, c.Segment
@@ -250,66 +302,39 @@ func (s *Schedule[T]) Next() (c Chunk[T], ok bool) {
 	return c, true
 }
 
-// patience is how long later entries may wait for a server. A reader of history waits for disks, and takes turns with others.
-func (s *Schedule[T]) patience(node string) time.Duration {
-	least := lateAfter
-	if s.batches > 1 {
-		least *= historyFactor
-	} else if s.now < s.troubledUntil {
-		least *= 2
-	}
-	others := map[string]time.Duration{}
-	for _, r := range s.requests {
-		if r.Node != node && r.answered {
-			others[r.Node] = s.lateness[r.Node]
-		} else if r.Node != node {
-			others[r.Node] = max(s.lateness[r.Node], s.now-r.heard)
+// due returns a request whose first chunk does not begin after the position that is due.
+func (s *Schedule[T]) due() *Request[T] {
+	for _, requests := range [...][]*Request[T]{s.kept, s.requests} {
+		for _, r := range requests {
+			if r.chunks.Len() > 0 && r.chunks.Items()[0].Position <= s.next {
+				return r
+			}
 		}
 	}
-	if len(others) == 0 {
-		return math.MaxInt64
-	}
-	return max(least, lateFactor*slices.Sorted(maps.Values(others))[(len(others)-1)/2])
-}
-
-// longestWait is how long little may come before the reader gives its stripes up. A reader that is far behind knows that the log has
-// not gone quiet. On busy machines all its servers are late at times, and it would throw away all that they have read ahead.
-func (s *Schedule[T]) longestWait() time.Duration {
-	if s.batches > 1 && s.advice.Committed >= s.next+s.advice.Entries {
-		return historyFactor * giveUpAfter
-	}
-	return giveUpAfter
+	return nil
 }
 
 // Waited notes that the reader has had nothing to do for a time. More than two ticks is a pause of its own process, and is not counted.
 func (s *Schedule[T]) Waited(d time.Duration) {
-	s.now += min(d, 2*Tick)
+	d = min(d, 2*Tick)
+	s.now += d
 	s.stale = s.relent(s.now) || s.stale
-	s.over = s.over || s.now-s.progressed >= s.longestWait()
-	if s.now-s.halved >= latenessHalfLife {
-		for node := range s.lateness {
-			s.lateness[node] /= 2
-		}
-		s.halved = s.now
-	}
-	var late time.Duration
-	for _, r := range s.requests {
-		if r.chunks.Len() > 0 {
-			if r.chunks.Items()[0].Position <= s.next {
-				return
-			}
-			late = max(late, s.now-max(r.chunks.Items()[0].arrived, s.asked))
-		}
-	}
-	r := s.awaited()
-	if r == nil {
+	if s.due() != nil {
 		return
 	}
-	if s.lateness[r.Node] = max(s.lateness[r.Node], late); late >= lateAfter && late >= s.patience(r.Node) {
-		// The backlog goes elsewhere whole, unless the other servers are likely to be full too.
-		s.blame(r.Node, s.batches == 1 && s.now >= s.troubledUntil || s.now-r.heard >= late)
-		s.troubledUntil = s.now + troubledFor
+	late, ahead := time.Duration(0), s.advice.Committed >= s.next+s.advice.Entries
+	for _, requests := range [...][]*Request[T]{s.kept, s.requests} {
+		for _, r := range requests {
+			if r.chunks.Len() > 0 {
+				late, ahead = max(late, s.now-max(r.chunks.Items()[0].arrived, s.asked)), true
+			}
+		}
 	}
+	if r := s.awaited(); r != nil {
+		s.judge(r, d, late)
+	}
+	idle := s.now - s.progressed
+	s.over = s.over || idle >= giveUpAfter || idle >= quietAfter && !ahead
 }
 
 // awaited returns the request that owes the next entry. Batches without entries bring no chunk, so it may be some slots further on.

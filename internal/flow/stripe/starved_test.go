@@ -16,7 +16,7 @@ func TestAReaderOfHistoryKeepsItsRequestsWhileAllServersAreLateAlike(t *testing.
 		s.Waited(Tick)
 	}
 	require.False(t, s.Over())
-	for range historyFactor * giveUpAfter / Tick {
+	for range 2 * time.Second / Tick {
 		s.Waited(Tick)
 	}
 	require.True(t, s.Over(), "servers that send nothing must be given up in the end")

@@ -9,10 +9,10 @@
 //	last replica ─┼── slots 1, 4, 7 … ──▶ server ──┼──▶ every reader
 //	              └── slots 2, 5, 8 … ──▶ server ──┘
 //
-// All readers deal alike, so the replicas send the log once. Each reader takes slots away from a server that keeps it
-// waiting. A weak machine or a weak link therefore gets less, with nobody to blame it, and a slow reader holds up no other.
+// All readers deal alike, so the replicas send the log once. A reader takes slots away from a server that has failed or stays late
+// (late.go). A weak machine or a weak link therefore gets less, with nobody to blame it, and a slow reader holds up no other.
 //
-// The reader takes a chunk only if it begins at the position that is due, so a bad deal costs only time.
+// The reader takes a chunk only if it has the position that is due, so a bad deal costs only time.
 // The package has no clock and no connections, so that the client and the simulator run the same code.
 package stripe
 

@@ -47,7 +47,7 @@ func (r *rig) turn() {
 			q.Cancel = func(bool) { r.forget(q) }
 			next, _ := slices.BinarySearch(r.starts, q.From+1)
 			r.out, r.at[q] = append(r.out, q), uint64(next-1)
-			r.Advise(q, r.advice)
+			r.Advise(r.advice)
 		}
 		c, ok := r.Next()
 		if !ok {
@@ -147,7 +147,7 @@ func TestEveryEntryComesOnceAndInOrderWhateverTheNodesDo(t *testing.T) {
 			case event == 20:
 				r.Failed(r.out[random.IntN(len(r.out))])
 			case event == 21:
-				r.Advise(r.out[0], Advice{Batches: 1 << random.IntN(4), Entries: 1, Committed: end, Servers: []string{"c", "d", "e", "f"}[random.IntN(3):]})
+				r.Advise(Advice{Batches: 1 << random.IntN(4), Entries: 1, Committed: end, Servers: []string{"c", "d", "e", "f"}[random.IntN(3):]})
 			default:
 				r.send(r.out[random.IntN(len(r.out))], end+1)
 			}
@@ -179,7 +179,7 @@ func TestTheOtherServersKeepTheirSlotsWhenOneIsLate(t *testing.T) {
 
 func TestNoServerIsBlamedWhileNoneDoesBetter(t *testing.T) {
 	r := newRig(t, threeServers, "")
-	r.follow(giveUpAfter-Tick, but("a", "b", "c"))
+	r.follow(quietAfter-Tick, but("a", "b", "c"))
 	require.Len(t, r.at, 3)
 	r.follow(Tick, but("a", "b", "c"))
 	require.True(t, r.Over())

@@ -226,7 +226,9 @@ func (l *Load) summarize() *Result {
 	r.LookupsFailed = l.lookups.failed.Load()
 	r.Violations, r.Examples = l.found.count, l.found.examples
 	for _, log := range l.logs {
-		r.Checked += log.readers[0].checked
+		for _, shard := range log.readers[:l.config.shards()] {
+			r.Checked += shard.checked
+		}
 	}
 	if l.config.Apart {
 		r.Acknowledged = new(Sum)

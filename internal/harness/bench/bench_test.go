@@ -44,6 +44,20 @@ func TestAgainstACluster(t *testing.T) {
 		require.Positive(t, results[0].ReaderLag.Max)
 	})
 
+	t.Run("shards between them check every entry", func(t *testing.T) {
+		r, err := bench.Run(t.Context(), bench.Config{Endpoints: endpoints, Log: "tagged", Rate: 1000, Clients: 3, Tags: 50, FirstTag: 1, Readers: 4, Duration: time.Second})
+		require.NoError(t, err)
+		require.Empty(t, r.Examples)
+		require.InDelta(t, 1000, r.Checked, 1)
+		counts := map[uint64]int{}
+		for e, err := range c.Log("tagged").Read(t.Context()) {
+			require.NoError(t, err)
+			counts[e.Tag]++
+		}
+		require.Zero(t, counts[0]+counts[51])
+		require.Greater(t, counts[1], 3*counts[50])
+	})
+
 	t.Run("lookups check what an earlier load wrote", func(t *testing.T) {
 		config := bench.Config{Endpoints: endpoints, Log: "looked-up", Rate: 1000, LookupRate: 200, Duration: 300 * time.Millisecond}
 		_, err := bench.Run(t.Context(), config)

@@ -30,7 +30,7 @@ func (s *Sum) count(h header, position uint64) {
 
 // count takes the position of the writer's next answer. A sum cannot show order, so that is checked here.
 func (w *writer) count(position uint64) {
-	sequence := w.told.count
+	sequence := w.only[0].told.count
 	if position < w.tail {
 		w.load.found.add(1, "%s: writer %d's entry %d is at %d, before an earlier one", w.log.Name(), w.number, sequence, position)
 	}

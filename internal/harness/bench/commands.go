@@ -17,7 +17,7 @@ import (
 )
 
 // Commands lists what [Load.Obey] understands.
-const Commands = "'rate N', 'deadline SECONDS', 'cut', 'profile SECONDS FILE' and 'allocations FILE'"
+const Commands = "'rate N', 'deadline SECONDS', 'herd SECONDS', 'cut', 'profile SECONDS FILE' and 'allocations FILE'"
 
 // Obey carries out one command for each line that it reads, until the lines end.
 func (l *Load) Obey(ctx context.Context, commands io.Reader, complaints io.Writer) {
@@ -40,6 +40,8 @@ func (l *Load) Obey(ctx context.Context, commands io.Reader, complaints io.Write
 			l.SetRate(number)
 		case verb == "deadline" && scans(rest, &number):
 			l.SetDeadline(time.Duration(number * float64(time.Second)))
+		case verb == "herd" && scans(rest, &number):
+			l.SetHerd(time.Duration(number * float64(time.Second)))
 		case verb == "profile" && scans(rest, &number, &path):
 			start(func() error { return profileCPU(ctx, path, time.Duration(number*float64(time.Second))) })
 		case verb == "allocations" && scans(rest, &path):

@@ -35,6 +35,12 @@ type Config struct {
 	// default 500, of sizes whose tail reaches the limit.
 	Size  int
 	Mixed bool
+	// Data, if set, takes the place of random bytes. An entry then has one line, or as many as fill it if Size or Mixed is set.
+	Data    *Lines
+	oneLine bool
+	// Tags, if set, is how many tags the entries have, from FirstTag on. They are dealt among the readers, which each read only their own.
+	Tags     int
+	FirstTag uint64
 	// Clients each have their own connection and writer. The nth has a share of
 	// the rate in proportion to 1/n^Skew.
 	Clients int
@@ -84,6 +90,9 @@ func (c Config) withDefaults() (Config, error) {
 	if c.Mixed {
 		c.Size = cmp.Or(c.Size, 500)
 	}
+	if c.Data != nil && c.Size == 0 {
+		c.Size, c.oneLine = c.Data.meanEntry(), true
+	}
 	c.Size = cmp.Or(c.Size, 1024)
 	c.Logs = cmp.Or(c.Logs, 1)
 	c.Clients = cmp.Or(c.Clients, c.Logs)
@@ -93,10 +102,12 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errors.New("name the log to load")
 	case c.Size < headerBytes || c.Size > api.MaxBatchBytes:
 		return c, fmt.Errorf("the size must be from %d to %d bytes", headerBytes, api.MaxBatchBytes)
-	case min(c.Rate, c.TailRate, c.LookupRate, c.Skew) < 0 || min(c.Logs, c.Readers, c.Buffer) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Behind, c.Retain, c.Timeout) < 0:
+	case min(c.Rate, c.TailRate, c.LookupRate, c.Skew) < 0 || min(c.Logs, c.Readers, c.Buffer, c.Tags) < 0 || min(c.Burst, c.Warmup, c.Duration, c.Behind, c.Retain, c.Timeout) < 0:
 		return c, errors.New("rates, counts and durations cannot be negative")
 	case c.LookupRate > 0 && c.LookupLog == "" && c.Retain > 0:
 		return c, errors.New("trimming would remove what is to be looked up: name another log for the lookups")
+	case c.Tags > 0 && c.Readers > 0 && (c.Tags < c.Readers || c.Tags > c.Readers*api.MaxReadTags):
+		return c, fmt.Errorf("the tags are dealt among the readers, each of which must get from 1 to %d", api.MaxReadTags)
 	case c.Clients < c.Logs:
 		return c, fmt.Errorf("%d logs need at least as many clients", c.Logs)
 	case c.Rate == 0 && (c.Burst != 0 || c.Skew != 0):

@@ -54,8 +54,13 @@ func (l *Load) connect(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		w := &writer{Sender: sender, load: l, log: log, index: i, number: uint32(len(log.told)), share: share}
-		l.writers, log.told = append(l.writers, w), append(log.told, &w.told)
+		w := &writer{Sender: sender, load: l, log: log, index: i, number: uint32(len(log.told[0])), share: share}
+		if l.writers, w.appends = append(l.writers, w), w.only[:]; c.shards() > 1 {
+			w.appends = make([]appends, c.shards())
+		}
+		for shard := range w.appends {
+			log.told[shard] = append(log.told[shard], &w.appends[shard].told)
+		}
 	}
 	err = l.each(ctx, c.Clients, func(ctx context.Context, i int) error {
 		if err := open(ctx, l.writers[i]); err != nil {
@@ -77,8 +82,9 @@ func (l *Load) connect(ctx context.Context) error {
 		return err
 	}
 	for _, log := range l.logs {
-		for _, through := range readClients {
-			r := &reader{log: through.Log(log.Name()), checker: newChecker(log.Name(), l.id, log.told, &l.found)}
+		for i, through := range readClients {
+			shard := i % c.shards()
+			r := &reader{config: &l.config, log: through.Log(log.Name()), filter: c.filterOf(shard), checker: newChecker(log.Name(), l.id, log.told[shard], &l.found)}
 			r.next.Store(log.start)
 			log.readers = append(log.readers, r)
 		}
@@ -105,7 +111,7 @@ func (l *Load) openLog(ctx context.Context, admin *client.Client, name string) (
 	if err != nil {
 		return nil, fmt.Errorf("open log %s: %w", name, err)
 	}
-	return &loadedLog{Log: log, opened: bounds}, nil
+	return &loadedLog{Log: log, opened: bounds, told: make([][]*answers, l.config.shards())}, nil
 }
 
 // dial returns a client that the load closes when it ends.

@@ -16,7 +16,7 @@ import (
 
 // An entry says where it came from, so a reader can check it without a copy:
 //
-//	| checksum 4 | load 8 | writer 4 | sequence 8 | due 8 | random bytes ... |
+//	| checksum 4 | load 8 | writer 4 | sequence 8 | due 8 | random bytes, or lines ... |
 const headerBytes = 32
 
 type header struct {
@@ -56,10 +56,14 @@ func intact(entry []byte) bool {
 // A source makes entries that no compressor or deduplicator can shrink. It uses
 // a cipher because the processor makes that the fastest generator there is.
 type source struct {
-	size    int
-	mixed   bool
-	random  cipher.Stream
+	size   int
+	mixed  bool
+	random cipher.Stream
+	// With lines, it makes its entries of those instead.
+	lines   *Lines
+	oneLine bool
 	scratch [1][]byte
+	tag     [1]uint64
 }
 
 func newSource(size int, mixed bool) *source {
@@ -72,11 +76,25 @@ func newSource(size int, mixed bool) *source {
 	return &source{size: size, mixed: mixed, random: cipher.NewCTR(block, seed[aes.BlockSize:])}
 }
 
+func (c *Config) newSource() *source {
+	s := newSource(c.Size, c.Mixed)
+	s.lines, s.oneLine = c.Data, c.oneLine
+	return s
+}
+
 // next returns a batch of one entry without its header, which is valid until the next call.
 func (s *source) next() [][]byte {
+	if s.oneLine {
+		s.scratch[0] = append(slices.Grow(s.scratch[0][:0], headerBytes)[:headerBytes], s.lines.draw()...)
+		return s.scratch[:]
+	}
 	size := s.nextSize()
 	entry := slices.Grow(s.scratch[0][:0], size)[:size]
-	s.random.XORKeyStream(entry, entry)
+	if s.lines != nil {
+		s.lines.fill(entry[headerBytes:])
+	} else {
+		s.random.XORKeyStream(entry, entry)
+	}
 	s.scratch[0] = entry
 	return s.scratch[:]
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,7 @@ type loadedLog struct {
 	*client.Log
 	opened  *api.TailResponse // before any writer had connected
 	start   uint64            // the tail before the load
-	told    []*answers
+	told    [][]*answers      // by shard, and then by writer
 	readers []*reader
 	covered atomic.Uint64 // what a tail check that begins now must reach
 }
@@ -29,7 +30,9 @@ func (l *loadedLog) acknowledged(position uint64) {
 
 // A reader reads one log from where the load began, and checks it.
 type reader struct {
+	config  *Config
 	log     *client.Log
+	filter  []client.ReadOption
 	checker *checker
 	checked uint64
 	next    atomic.Uint64
@@ -38,7 +41,7 @@ type reader struct {
 // read measures the lag if it is given a meter.
 func (r *reader) read(ctx context.Context, m *meter, opts ...client.ReadOption) error {
 	var dues []time.Duration
-	for chunk, err := range r.log.ReadChunks(ctx, append(opts, client.From(r.next.Load()), client.Borrow())...) {
+	for chunk, err := range r.log.ReadChunks(ctx, append(slices.Concat(opts, r.filter), client.From(r.next.Load()), client.Borrow())...) {
 		if err != nil {
 			return fmt.Errorf("read %s back at %d: %w", r.log.Name(), r.next.Load(), err)
 		}
@@ -48,15 +51,25 @@ func (r *reader) read(ctx context.Context, m *meter, opts ...client.ReadOption) 
 		}
 		dues = dues[:0]
 		for i, entry := range chunk.Entries {
-			if h, ours := r.checker.see(chunk.Position+uint64(i), entry); ours {
+			position, tag := chunk.Position+uint64(i), uint64(0)
+			if len(chunk.Positions) > 0 {
+				position = chunk.Positions[i]
+			}
+			if len(chunk.Tags) > 0 {
+				tag = chunk.Tags[i]
+			}
+			if h, ours := r.checker.see(position, entry); ours {
 				dues = append(dues, h.due)
+				if sent, _ := r.config.tagOf(h); tag != sent {
+					r.checker.found.add(1, "%s: the entry at %d has the tag %d, and was sent with %d", r.log.Name(), position, tag, sent)
+				}
 			}
 		}
 		if m != nil {
 			m.since(m.lag, arrived, dues...)
 		}
 		r.checked += uint64(len(dues))
-		r.next.Store(chunk.Position + uint64(len(chunk.Entries)))
+		r.next.Store(chunk.Next())
 	}
 	return nil
 }

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/transport/direct"
 )
 
 // steering is what lets a load be changed while it runs.
 type steering struct {
 	change   atomic.Pointer[rateChange]
 	deadline atomic.Int64
+	herd     atomic.Int64
 	dials    atomic.Uint64
 
 	mu sync.Mutex
@@ -34,6 +36,7 @@ func (s *steering) track(writer int, dial dialFunc) dialFunc {
 		if err != nil {
 			return nil, err
 		}
+		conn = direct.Own(conn) // So are the connections of the client's own dialer.
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		kept := append(s.conns[writer], conn)
@@ -50,6 +53,20 @@ func (l *Load) SetRate(rate float64) {
 // SetDeadline has the callers give up after that long and call again, or with zero wait for ever. An append that its
 // caller has given up on stays in the writer, so a client sends one more for each such period without any answer.
 func (l *Load) SetDeadline(d time.Duration) { l.steering.deadline.Store(int64(d)) }
+
+// SetHerd has every client send one more append whenever the wall clock shows a multiple of a period, as
+// scheduled jobs do. The clients of several processes then all append in the same instant. Zero ends that.
+func (l *Load) SetHerd(period time.Duration) { l.steering.herd.Store(int64(period)) }
+
+// herdBetween returns when the herd was due, if that was after one moment of the load and no later than another.
+func (l *Load) herdBetween(from, to time.Duration) (due time.Duration, ok bool) {
+	period := time.Duration(l.steering.herd.Load())
+	if period <= 0 {
+		return 0, false
+	}
+	due = l.meter.start.Add(to).Truncate(period).Sub(l.meter.start.Round(0))
+	return due, due > from
+}
 
 // Cut breaks all the writers' connections at once, as a proxy that restarts would. A writer
 // connects only when it has something to send, so each is given an empty batch.

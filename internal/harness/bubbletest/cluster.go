@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch/vouchtest"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -71,12 +72,12 @@ func (c *Cluster) startEngine(self metastore.Node) (*engine.Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	return engine.New(engine.Config{
+	return engine.New(vouchtest.Trusting{}, engine.Config{
 		Self: self, Endpoint: c.network.Join(self.Name), KV: &metastoretest.Client{Store: &c.store},
 		Disk: store, Limits: dedup.DefaultLimits, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
 		Protocols: func(e *engine.Engine) virtuallog.Protocols {
 			replica := &quorum.Replica{Incarnation: e.Incarnation, Disk: self.Disk, Store: store, Headroom: e.Headroom}
-			replica.Serve(e.Endpoint)
+			replica.Serve(e.Endpoint, vouchtest.Trusting{})
 			fast := quorum.New(e.Endpoint, e.Peers)
 			return virtuallog.Protocols{"quorum": fast, "striped": striped.New(c.loop.Loop, "quorum", fast)}
 		},

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A Promise is the name of a check. docs/testing.md says what each stands for.
+// A Promise is the name of a check. test/README.md says what each stands for.
 type Promise string
 
 // The promises.
@@ -77,8 +77,10 @@ type Report struct {
 	Retries     int    `json:"retries"`
 	TailChecks  int    `json:"tail_checks"`
 	EntriesRead uint64 `json:"entries_read"`
-	Trims       int    `json:"trims"`
-	Seals       int    `json:"seals"`
+	// Filtered counts the positions that reads of some tags have passed, each of which was compared with the whole log.
+	Filtered uint64 `json:"filtered_positions"`
+	Trims    int    `json:"trims"`
+	Seals    int    `json:"seals"`
 	// SealsInFlight counts the seals that cut through appends in flight: one that
 	// was sent before the segment's last was acknowledged landed in a later segment.
 	SealsInFlight int `json:"seals_in_flight"`

@@ -40,6 +40,9 @@ type sparse struct {
 	Restores    []restore
 	// Losses are the positions from which an operator has given entries up.
 	Losses []uint64
+	// If Tagged is set, the appends have tags from that one on.
+	Tagged     bool
+	TaggedFrom AppendID
 	// Misdescribed are the cases in which a reader was told something untrue of an entry.
 	Misdescribed []Violation
 	// Epoch is the date at which the history's clock showed zero, and a node's right clock may be Skew ahead.
@@ -142,11 +145,13 @@ type read struct {
 	Follow            bool
 	Code              code
 	Value             uint64
+	// A read that names Tags got the entries at Positions. Its To is lowered once it has had its limit.
+	Tags, Positions []uint64
 }
 
 // end returns the position before which the read must stop. With a limit and no From, that is known once it has an entry.
 func (r read) end() uint64 {
-	if r.HasLimit && (r.HasFrom || r.Started) && r.From < r.To {
+	if r.HasLimit && (r.Tags == nil || r.Limit == 0) && (r.HasFrom || r.Started) && r.From < r.To {
 		return r.From + min(r.Limit, r.To-r.From)
 	}
 	return r.To
@@ -243,6 +248,7 @@ func (l *Log) BeginRead(now time.Duration, request *api.ReadRequest) ReadID {
 	if request.To != nil {
 		r.To = request.GetTo()
 	}
+	r.Tags = request.Tags
 	r.HasSince, r.Since = request.Since != nil, request.Since.AsTime().Sub(l.Epoch)
 	r.HasLast, r.Last, r.HasLimit, r.Limit = request.Last != nil, request.GetLast(), request.Limit != nil, request.GetLimit()
 	l.mu.Lock()
@@ -269,7 +275,7 @@ func (l *Log) Got(id ReadID, now time.Duration, position uint64, entries [][]byt
 	for i, e := range ids {
 		l.saw(sighting{At: now, Position: position + uint64(i), Entry: e})
 	}
-	l.described(now, position, ids, spans)
+	l.described(now, func(i int) uint64 { return position + uint64(i) }, ids, spans)
 }
 
 // room bounds the positions that are tracked, so that an absurd one costs no

@@ -4,14 +4,20 @@ package checker
 // for a reason that is true.
 func (c *checker) checkReads() {
 	next := make([]uint64, len(c.Reads))
+	positions := make([][]uint64, len(c.Reads))
 	for i, r := range c.Reads {
+		positions[i] = r.Positions
 		if next[i] = nowhere; r.HasFrom {
 			next[i] = r.From
 		}
 	}
 	for _, got := range c.chunks.all() {
-		c.report.EntriesRead += got.Count
 		r := c.Reads[got.Read]
+		if r.Tags != nil {
+			positions[got.Read] = c.checkFiltered(got, r.Tags, positions[got.Read])
+		} else {
+			c.report.EntriesRead += got.Count
+		}
 		if want := next[got.Read]; want == nowhere && (r.HasSince || r.HasLast) {
 			c.checkStart(got.Read, r, got.At, got.Position)
 		} else if want == nowhere {

@@ -12,6 +12,8 @@ type Span struct {
 	Fence uint64
 	// Their atomic batches have BatchSize entries each, and follow one another from BatchStart.
 	BatchStart, BatchSize uint64
+	// Tags has one for each entry, or none if all are 0.
+	Tags []uint64
 }
 
 // SetClock says at which date the history's clock showed zero, and how far a right clock of a node may be ahead of it.
@@ -23,23 +25,27 @@ func (l *Log) SetClock(epoch time.Time, skew time.Duration) {
 
 // described holds what a reader was told of some entries against what their writers sent, and against what other readers
 // were told. Doing so at once keeps the record to one time for each position, however many readers there are.
-func (l *Log) described(now time.Duration, position uint64, entries []entryID, spans []Span) {
+func (l *Log) described(now time.Duration, positionOf func(int) uint64, entries []entryID, spans []Span) {
+	done := 0
 	for _, s := range spans {
-		if s.Count > len(entries) || s.BatchSize == 0 {
+		if s.Count > len(entries)-done || s.BatchSize == 0 || len(s.Tags) > 0 && len(s.Tags) != s.Count {
 			break
 		}
-		for _, e := range entries[:s.Count] {
-			l.checkDescription(now, position, e, s)
-			position++
+		for i, e := range entries[done:][:s.Count] {
+			var tag uint64
+			if len(s.Tags) > 0 {
+				tag = s.Tags[i]
+			}
+			l.checkDescription(now, positionOf(done+i), e, s, tag)
 		}
-		entries = entries[s.Count:]
+		done += s.Count
 	}
-	if len(entries) > 0 {
-		l.misdescribed(WholeEntries, now, "position %d was read without its time and batch", position)
+	if done < len(entries) {
+		l.misdescribed(WholeEntries, now, "position %d was read without its time and batch", positionOf(done))
 	}
 }
 
-func (l *Log) checkDescription(now time.Duration, p uint64, e entryID, s Span) {
+func (l *Log) checkDescription(now time.Duration, p uint64, e entryID, s Span, tag uint64) {
 	id := e.append()
 	if e == garbage || uint64(id) >= l.appends.len() || p >= l.room() {
 		return // Other checks report these.
@@ -47,6 +53,9 @@ func (l *Log) checkDescription(now time.Duration, p uint64, e entryID, s Span) {
 	start, size := p-(p-s.BatchStart)%s.BatchSize, uint64(l.appends.at(uint64(id)).Entries)
 	if s.BatchStart > p || start != p-e.index() || s.BatchSize != size {
 		l.misdescribed(WholeEntries, now, "position %d, which is %v of %d entries, was said to be in a batch of %d from %d", p, e, size, s.BatchSize, start)
+	}
+	if sent := l.tagOf(e); tag != sent {
+		l.misdescribed(WholeEntries, now, "position %d was appended with the tag %d, and read with %d", p, sent, tag)
 	}
 	if fence := l.Conditions[id].Fence; s.Fence != fence {
 		l.misdescribed(ConditionsHold, now, "position %d was appended with fence %d, and read with %d", p, fence, s.Fence)

@@ -56,6 +56,9 @@ type Config struct {
 	DiskRig string
 	// Prepare, if set, is called for each of the first nodes before any starts.
 	Prepare func(*Process) error
+	// KeepMemos gives [Process.KeepsMemo], and so does SWITCHYARD_KEEP_MEMOS in the environment. It is off because
+	// a test that kills a node usually means the loss of its machine, which is the harder case. See journal/memo.md.
+	KeepMemos bool
 	// NodeArgs are added to each node's command.
 	NodeArgs []string
 	// Advertise, if set, returns the base port at which the others reach the node
@@ -233,6 +236,7 @@ func (c *Cluster) StartGuest(name string) (*Process, error) {
 // nextNode plans a node at the first ports that none has.
 func (c *Cluster) nextNode(name string) *Process {
 	p := newProcess(name, c.dir, c.shape.Port+c.slots*nodeSpacing, portsPerNode)
+	p.KeepsMemo = c.config.KeepMemos || os.Getenv("SWITCHYARD_KEEP_MEMOS") != ""
 	if c.config.DiskRig != "" {
 		p.Dir = filepath.Join(p.Dir, "data") // The directory is inside the disk, so that it can be removed or replaced.
 	}
@@ -312,7 +316,7 @@ func (c *Cluster) Stop() {
 	}
 	together(c.Processes(), (*Process).Stop)
 	for _, p := range c.nodes {
-		if p.Disk != nil {
+		if p.LoseMemo(); p.Disk != nil {
 			p.Disk.Unmount()
 		}
 	}

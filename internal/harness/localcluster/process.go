@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/switchyard-log/switchyard/internal/cluster/memo"
 )
 
 // stopGrace is how long a process has to end by itself. Killing it after that is
@@ -35,6 +37,8 @@ type Process struct {
 	// Zone and Disk are set if the cluster has zones, and a disk rig.
 	Zone string
 	Disk *Disk
+	// KeepsMemo is set if a start is a restart of the process. Otherwise it is a reboot of the machine.
+	KeepsMemo bool
 
 	port, ports int // it listens on [port, port+ports)
 	probe       func(context.Context) error
@@ -80,6 +84,9 @@ func (p *Process) Start() error {
 	if p.incarnation.alive() {
 		return fmt.Errorf("%s is already running", p.Name)
 	}
+	if !p.KeepsMemo {
+		p.LoseMemo()
+	}
 	output, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
@@ -106,6 +113,11 @@ func (p *Process) Start() error {
 	}
 	p.incarnation = r
 	return nil
+}
+
+// LoseMemo does to a node that has ended what a reboot or a power cut does to its machine's memory.
+func (p *Process) LoseMemo() {
+	_ = os.Remove(memo.Path(os.Getenv("SWITCHYARD_RUN_DIR"), p.Name, p.Dir)) // It may have none.
 }
 
 func (p *Process) latest() *incarnation {

@@ -86,6 +86,10 @@ func anyCommitRule(rng *rand.Rand) string {
 
 func (w *workload) randomLayout(t *target, rng *rand.Rand) *api.Layout {
 	layout := &api.Layout{Protocol: oneOf(rng, w.Protocols), Replicas: 3, Stripes: 2 + rng.Uint32N(3), SegmentBytes: t.segmentBytes, Commit: anyCommitRule(rng)}
+	// The entries shrink to a fraction of their size, so compression takes most of the load off the links and disks.
+	if layout.Compress = api.CompressNone; oneIn(rng, 4) {
+		layout.Compress = api.CompressZstd
+	}
 	if len(w.gateways) >= 5 && oneIn(rng, 4) {
 		layout.Replicas = 5
 	}

@@ -76,8 +76,8 @@ func (n *nemesis) rollBackUnheard(rng *rand.Rand) (string, func()) {
 }
 
 // vouchAsTold does what an operator would who knows that every disk is intact: it gives their word for each node that a status names
-// in a finding with some reason. The empty reason stands for any.
-func (n *nemesis) vouchAsTold(ctx context.Context, reason string) {
+// in a finding with some reason. The empty reason stands for any. It returns the nodes that got the word.
+func (n *nemesis) vouchAsTold(ctx context.Context, reason string) (vouched []string) {
 	named := map[string]bool{}
 	for _, status := range n.workload.status(statusTime) {
 		for _, finding := range slices.Concat(status.GetProblems(), status.GetConsequences()) {
@@ -92,8 +92,10 @@ func (n *nemesis) vouchAsTold(ctx context.Context, reason string) {
 	for name := range named {
 		if n.workload.gateways[0].client.VouchNode(ctx, name) == nil {
 			n.sayf("  vouched for %s, as the status advised", name)
+			vouched = append(vouched, name)
 		}
 	}
+	return vouched
 }
 
 func (n *nemesis) keepVouchingAsTold(rng *rand.Rand, reason string) (stop func()) {

@@ -146,9 +146,7 @@ func (h neighbourhood) readBesideStalledReads(ctx context.Context) error {
 	readAll := func() error {
 		var next uint64
 		return retry(ctx, func() error {
-			return h.gateway.readHere(ctx, &api.ReadRequest{Log: greedyLog, From: new(next)}, func(position uint64, entries [][]byte, _ []checker.Span) {
-				next = position + uint64(len(entries))
-			})
+			return h.gateway.readHere(ctx, &api.ReadRequest{Log: greedyLog, From: new(next)}, func(d delivery) { next = d.next })
 		})
 	}
 	if err := readAll(); err != nil {

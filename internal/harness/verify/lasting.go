@@ -45,7 +45,7 @@ func (n *nemesis) loseZone(rng *rand.Rand) (string, func()) {
 func onDisk(harm func(*localcluster.Disk) error) func(*nemesis, *rand.Rand) (string, func()) {
 	return func(n *nemesis, rng *rand.Rand) (string, func()) {
 		p, role := n.victim(rng)
-		ctx, cancel := context.WithTimeout(context.Background(), atOnce)
+		ctx, cancel := context.WithTimeout(context.Background(), n.patience())
 		defer cancel()
 		if p.Disk == nil || n.killed[p] || p.WaitReady(ctx) != nil {
 			return "", nil

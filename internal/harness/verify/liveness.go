@@ -109,7 +109,7 @@ func (w *workload) probeAppend(ctx context.Context, t *target) (uint64, error) {
 	for {
 		began := w.now()
 		id := t.BeginAppend(began, checker.Batch{Entries: 1})
-		position, err := w.gateways[0].client.Log(t.name).Append(ctx, t.Entries(id, 1, 0)...)
+		position, err := w.gateways[0].client.Log(t.name).AppendBatch(ctx, t.batch(id, 1, 0))
 		t.EndAppend(id, w.now(), position, err)
 		if !t.mayHaveExpired(err, w.now()-began) {
 			return position, err

@@ -170,6 +170,15 @@ func (n *nemesis) inject(kind faultKind, rng *rand.Rand) (undo func()) {
 	}
 }
 
+// patience is how long a fault waits for the nodes to say what it can hit. Amid other faults some never will.
+// Otherwise all do, though on a busy machine not at once.
+func (n *nemesis) patience() time.Duration {
+	if n.inForce > 0 {
+		return atOnce
+	}
+	return statusTime
+}
+
 // victim picks a node, most often one whose loss hurts.
 func (n *nemesis) victim(rng *rand.Rand) (p *localcluster.Process, role string) {
 	anyone, t := oneOf(rng, n.cluster.Nodes()), n.workload.anyTarget(rng)
@@ -222,6 +231,7 @@ func (n *nemesis) start(p *localcluster.Process) {
 	if err := p.Start(); err != nil {
 		n.violate(checker.ServiceResumes, "%v", err)
 	}
+	p.KeepsMemo = !p.KeepsMemo // Each node's starts are a reboot and a restart of its process in turn.
 	n.network.Know(p.Name, p.PID())
 }
 
@@ -236,7 +246,7 @@ func (n *nemesis) reviveCrashed() {
 	}
 }
 
-var crashReport = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*`)
+var crashReport = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: ).*(\n.*){0,20}`)
 
 // searchLogs finds the data races, and the crashes that a kill has hidden.
 func (n *nemesis) searchLogs() error {

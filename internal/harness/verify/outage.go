@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/memo"
 	"github.com/switchyard-log/switchyard/internal/harness/checker"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
@@ -22,9 +24,10 @@ const (
 
 // combine checks the sixth promise. A whole cluster loses a machine, which stays away, while one or two
 // others crash or are deployed to. Every majority is then intact, so the logs must serve. It draws none
-// of the cases that docs/guarantees.md leaves to an operator: on fewer than five nodes the restarts
-// wait until the machine has been removed, and so does the loss of a second on five. That also waits
-// for a third voter, since the members that restarted may have been removed meanwhile, and two voters need both.
+// of the cases that docs/guarantees.md leaves to an operator: on four nodes the restarts wait until
+// the machine has been removed, and so does the loss of a second on five. That also waits for a third
+// voter, since the members that restarted may have been removed meanwhile, and two voters need both.
+// Three nodes remove none. There the processes keep their memos, or else reboot and get the vouch that status asks for.
 func (n *nemesis) combine(rng *rand.Rand) (string, func()) {
 	if n.inForce > 0 || n.guest != nil || !n.workload.settle(fork(rng)) || !n.workload.awaitRedundancy() {
 		return "", nil
@@ -36,6 +39,9 @@ func (n *nemesis) combine(rng *rand.Rand) (string, func()) {
 	})
 	chosen = shuffled(rng, append(chosen, others[:1+rng.IntN(2)]...))
 	lost, restarting, few := chosen[0], chosen[1:], len(others)+1 < manyNodes
+
+	noSpare := len(others) == 2
+	reboots := noSpare && (oneIn(rng, 2) || os.Getenv("SWITCHYARD_RUN_DIR") == memo.NoRunDir)
 
 	var undos, starts []func()
 	undo := func() {
@@ -50,7 +56,7 @@ func (n *nemesis) combine(rng *rand.Rand) (string, func()) {
 	for _, p := range chosen {
 		switch {
 		case p == lost:
-			if undos = append(undos, n.lose(rng, p)); few && !n.awaitRemoval(p) {
+			if undos = append(undos, n.lose(rng, p)); few && !noSpare && !n.awaitRemoval(p) {
 				return what, undo
 			}
 		case oneIn(rng, 2):
@@ -60,8 +66,19 @@ func (n *nemesis) combine(rng *rand.Rand) (string, func()) {
 		}
 		time.Sleep(oneOf(rng, []time.Duration{0, 0, between(rng, time.Millisecond, 2*time.Second)}))
 	}
+	if noSpare {
+		for _, p := range restarting {
+			p.KeepsMemo = !reboots
+		}
+	}
 	for _, start := range starts {
 		start()
+	}
+	if reboots {
+		what += " after a reboot"
+		if !n.awaitVouch(restarting) {
+			return what, undo
+		}
 	}
 	if !n.workload.requireService("with "+what) || few || oneIn(rng, 2) || !n.awaitRemoval(lost) || !n.awaitThirdVoter() {
 		return what, undo
@@ -70,6 +87,23 @@ func (n *nemesis) combine(rng *rand.Rand) (string, func()) {
 	undos, what = append(undos, n.lose(rng, second)), what+", and then "+second.Name+" lost"
 	n.workload.requireService("with " + what)
 	return what, undo
+}
+
+// awaitVouch plays the operator until each of some nodes that have rebooted has had the word, or is
+// ready without. The sixth promise holds from then on, so what follows a vouch counts as outage.
+func (n *nemesis) awaitVouch(rebooted []*localcluster.Process) bool {
+	waiting := slices.Clone(rebooted)
+	return n.workload.mustFinish(checker.ServiceResumes, "no status asked for the vouch that a node needs", func(ctx context.Context) error {
+		for len(waiting) > 0 && ctx.Err() == nil {
+			vouched := n.vouchAsTold(ctx, "")
+			waiting = slices.DeleteFunc(waiting, func(p *localcluster.Process) bool {
+				moment, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+				defer cancel()
+				return slices.Contains(vouched, p.Name) || p.WaitReady(moment) == nil
+			})
+		}
+		return ctx.Err()
+	})
 }
 
 func (n *nemesis) lose(rng *rand.Rand, p *localcluster.Process) (undo func()) {

@@ -17,19 +17,35 @@ import (
 )
 
 // A reader makes a read, and hands over the entries as they come.
-type reader func(ctx context.Context, request *api.ReadRequest, got func(position uint64, entries [][]byte, spans []checker.Span)) error
+type reader func(ctx context.Context, request *api.ReadRequest, got func(delivery)) error
+
+// A delivery is the entries from a position on. That of a read which names tags has those before next, at their positions.
+type delivery struct {
+	position, next uint64
+	positions      []uint64
+	entries        [][]byte
+	spans          []checker.Span
+}
 
 // readHere reads from this node alone.
-func (g *gateway) readHere(ctx context.Context, request *api.ReadRequest, got func(uint64, [][]byte, []checker.Span)) error {
+func (g *gateway) readHere(ctx context.Context, request *api.ReadRequest, got func(delivery)) error {
+	request.KnowsTags = true
 	stream, err := g.Read(ctx, request)
 	for err == nil {
 		var response *api.ReadResponse
-		if response, err = stream.Recv(); len(response.GetEntries()) > 0 {
+		if response, err = stream.Recv(); len(response.GetEntries()) > 0 || response.GetNext() > response.GetPosition() {
 			var spans []checker.Span
+			tags := response.Tags
 			for _, s := range response.Spans {
 				spans = append(spans, checker.Span{Count: int(s.Count), Time: s.Time.AsTime(), Fence: s.Fence, BatchStart: s.BatchStart, BatchSize: uint64(s.BatchSize)})
+				count := min(int(s.Count), len(tags))
+				spans[len(spans)-1].Tags, tags = tags[:count], tags[count:]
 			}
-			got(response.GetPosition(), response.GetEntries(), spans)
+			next := response.Position + uint64(len(response.Entries))
+			if response.Next != nil {
+				next = response.GetNext()
+			}
+			got(delivery{response.Position, next, response.Positions, response.Entries, spans})
 		}
 	}
 	if errors.Is(err, io.EOF) {
@@ -39,7 +55,7 @@ func (g *gateway) readHere(ctx context.Context, request *api.ReadRequest, got fu
 }
 
 // readAnywhere reads through package client.
-func (g *gateway) readAnywhere(ctx context.Context, request *api.ReadRequest, got func(uint64, [][]byte, []checker.Span)) error {
+func (g *gateway) readAnywhere(ctx context.Context, request *api.ReadRequest, got func(delivery)) error {
 	var options []client.ReadOption
 	if request.From != nil {
 		options = append(options, client.From(request.GetFrom()))
@@ -59,15 +75,18 @@ func (g *gateway) readAnywhere(ctx context.Context, request *api.ReadRequest, go
 	if request.GetFollow() {
 		options = append(options, client.Follow())
 	}
+	if request.Tags != nil {
+		options = append(options, client.WithTags(request.Tags...))
+	}
 	for chunk, err := range g.client.Log(request.GetLog()).ReadChunks(ctx, options...) {
 		if err != nil {
 			return err
 		}
 		spans := make([]checker.Span, 0, len(chunk.Entries))
 		for e := range chunk.All() {
-			spans = append(spans, checker.Span{Count: 1, Time: e.Time, Fence: e.Fence, BatchStart: e.BatchStart, BatchSize: e.BatchEnd - e.BatchStart})
+			spans = append(spans, checker.Span{Count: 1, Time: e.Time, Fence: e.Fence, BatchStart: e.BatchStart, BatchSize: e.BatchEnd - e.BatchStart, Tags: []uint64{e.Tag}})
 		}
-		got(chunk.Position, chunk.Entries, spans)
+		got(delivery{chunk.Position, chunk.Next(), chunk.Positions, chunk.Entries, spans})
 	}
 	return nil
 }
@@ -76,12 +95,16 @@ func (g *gateway) readAnywhere(ctx context.Context, request *api.ReadRequest, go
 func (w *workload) read(ctx context.Context, t *target, read reader, request *api.ReadRequest, reached *atomic.Uint64) error {
 	request.Log = t.name
 	id := t.BeginRead(w.now(), request)
-	err := read(ctx, request, func(position uint64, entries [][]byte, spans []checker.Span) {
-		t.Got(id, w.now(), position, entries, spans)
-		if len(spans) > 0 {
-			t.lastTime.Store(spans[len(spans)-1].Time.UnixMicro())
+	err := read(ctx, request, func(d delivery) {
+		if request.Tags != nil {
+			t.GotFiltered(id, w.now(), d.position, d.next, d.positions, d.entries, d.spans)
+		} else {
+			t.Got(id, w.now(), d.position, d.entries, d.spans)
 		}
-		reached.Store(position + uint64(len(entries)))
+		if len(d.spans) > 0 {
+			t.lastTime.Store(d.spans[len(d.spans)-1].Time.UnixMicro())
+		}
+		reached.Store(d.next)
 	})
 	if !w.gaveUp() {
 		t.EndRead(id, w.now(), err)
@@ -91,14 +114,14 @@ func (w *workload) read(ctx context.Context, t *target, read reader, request *ap
 
 // startFollowers follows the log at every node, whatever happens to it, since
 // that is where an entry would be shown too early. One more follower moves on
-// when its node fails.
+// when its node fails. A log with tags also has two shards, one of which no entry is for.
 func (w *workload) startFollowers(t *target) {
-	follow := func(name string, read reader) {
+	follow := func(name string, read reader, tags ...uint64) {
 		reached := new(atomic.Uint64)
 		t.followed[name] = reached
 		w.followers.Go(func() {
 			for sleep.For(w.following, 5*time.Millisecond) {
-				err := w.read(w.following, t, read, &api.ReadRequest{From: new(reached.Load()), Follow: true}, reached)
+				err := w.read(w.following, t, read, &api.ReadRequest{From: new(reached.Load()), Follow: true, Tags: tags}, reached)
 				if e := api.AsError(err); e.GetCode() == api.Error_TRIMMED {
 					reached.Store(e.GetValue())
 				}
@@ -109,6 +132,26 @@ func (w *workload) startFollowers(t *target) {
 		follow(g.name, g.readHere)
 	}
 	follow("any node", oneOf(w.seeds, w.gateways).readAnywhere)
+	if t == w.orders {
+		follow("a shard at any node", w.gateways[0].readAnywhere, checker.TagChoices[1:4]...)
+		follow("an idle shard", w.gateways[len(w.gateways)-1].readAnywhere, 12345)
+	}
+}
+
+// readTags reads all that some tags have, or a part of that.
+func (w *workload) readTags(t *target, rng *rand.Rand) {
+	trimmed, tail := t.trimmed.Load(), t.tail.Load()
+	request := &api.ReadRequest{Tags: []uint64{oneOf(rng, checker.TagChoices[3:]), oneOf(rng, checker.TagChoices)}[:1+rng.IntN(2)]}
+	if from := trimmed + rng.Uint64N(max(tail, trimmed)-trimmed+1); oneIn(rng, 2) {
+		request.From, request.To = &from, new(from+rng.Uint64N(20_000))
+	}
+	if oneIn(rng, 3) {
+		request.Limit = new(rng.Uint64N(100))
+	}
+	g := oneOf(rng, w.gateways)
+	ctx, cancel := w.briefly(rng)
+	defer cancel()
+	_ = w.read(ctx, t, oneOf(rng, []reader{g.readHere, g.readAnywhere}), request, new(atomic.Uint64))
 }
 
 // catchUp reads a short range, most often across the trim point or the tail, or since a time, or the last entries.

@@ -43,13 +43,13 @@ func (w *workload) liveOneLife(rng *rand.Rand) {
 	if !w.insist(err, "checking the tail of %s", remade) {
 		return
 	}
-	got := func(position uint64, entries [][]byte, _ []checker.Span) {
-		for i, data := range entries {
+	got := func(d delivery) {
+		for i, data := range d.entries {
 			entry, err := strconv.ParseUint(string(data), 10, 64)
 			if err != nil {
 				entry = math.MaxUint64
 			}
-			w.lives.Got(life, position+uint64(i), entry)
+			w.lives.Got(life, d.position+uint64(i), entry)
 		}
 	}
 

@@ -87,7 +87,7 @@ func (w *workload) liveBriefly(endpoints []string, rng *rand.Rand) {
 		for sleep.For(life, between(rng, time.Millisecond, 30*time.Millisecond)) {
 			entries, size := w.draw(rng)
 			id := t.BeginAppend(w.now(), checker.Batch{Writer: number, Entries: entries, Pipelined: true})
-			batch := client.Batch{Entries: t.Entries(id, entries, size)}
+			batch := t.batch(id, entries, size)
 			done := func(position uint64, err error) { t.EndAppend(id, w.now(), position, err) }
 			if abandoning {
 				ctx, cancel := context.WithTimeout(life, between(rng, time.Millisecond, 20*time.Millisecond))
@@ -128,7 +128,7 @@ func (w *workload) appendRarely(endpoints []string, rng *rand.Rand) {
 		for pause := between(rng, time.Millisecond, idleWindow); sleep.For(w.loading, pause); pause = between(rng, idleWindow/2, 2*idleWindow) {
 			t, began := w.idle, w.now()
 			id := t.BeginAppend(began, checker.Batch{Entries: 1})
-			position, err := c.Log(t.name).Append(w.waiting, t.Entries(id, 1, 0)...)
+			position, err := c.Log(t.name).AppendBatch(w.waiting, t.batch(id, 1, 0))
 			if t.mayHaveExpired(err, w.now()-began) {
 				t.EndAppend(id, w.now(), position, err)
 			} else {

@@ -83,7 +83,7 @@ func (w *workload) requireEscape(bad *localcluster.Process, how string, harm fun
 	t, through := w.orders, &gateway{client: c}
 	use := func(ctx context.Context) error {
 		id := t.BeginAppend(w.now(), checker.Batch{Entries: 1})
-		position, err := c.Log(t.name).Append(ctx, t.Entries(id, 1, 0)...)
+		position, err := c.Log(t.name).AppendBatch(ctx, t.batch(id, 1, 0))
 		if t.EndAppend(id, w.now(), position, err); err != nil {
 			return fmt.Errorf("appending: %w", err)
 		}

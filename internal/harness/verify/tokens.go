@@ -36,6 +36,7 @@ func (w *workload) repeatTokens(t *target, withEpoch bool, rng *rand.Rand) {
 		next := token{id, &api.AppendRequest{Log: t.name, Writer: writer, Batch: &api.Batch{
 			Entries: t.Entries(id, b.Entries, 0), Sequence: uint64(len(used)), ExpectTail: b.ExpectTail, Fence: b.Fence,
 		}}}
+		t.withTags(id, next.request.Batch)
 		err := w.useToken(t, next, rng)
 		if e := api.AsError(err); e.GetCode() == api.Error_FENCED {
 			fence = e.GetValue()

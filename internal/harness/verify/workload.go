@@ -27,7 +27,7 @@ import (
 type workload struct {
 	*run
 	gateways []*gateway
-	// orders takes the load. Conditions and fences are kept to leaders, where
+	// orders takes the load, and has tags. Conditions and fences are kept to leaders, where
 	// there are few enough calls to search for a linearization. audit is
 	// mostly idle, so that no failing append tells its sequencer of a successor.
 	// churn has a small deduplication table, and more writers than that holds.
@@ -82,6 +82,19 @@ type target struct {
 	followed map[string]*atomic.Uint64
 }
 
+// batch returns the entries of an append, with their tags.
+func (t *target) batch(id checker.AppendID, count, size int) client.Batch {
+	return client.Batch{Entries: t.Entries(id, count, size), Tags: t.Tags(id, count)}
+}
+
+// withTags gives an append's tags to a batch that is sent by bare gRPC.
+func (t *target) withTags(id checker.AppendID, b *api.Batch) *api.Batch {
+	if b.Tags = t.Tags(id, len(b.Entries)); b.Tags != nil {
+		b.EntriesEach = api.HasTags
+	}
+	return b
+}
+
 func (t *target) sequencer() string { return t.open.Load().GetSequencer() }
 
 func (t *target) mayHaveExpired(err error, took time.Duration) bool {
@@ -95,6 +108,7 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 	w.following, w.stopFollowing = context.WithCancel(w.waiting)
 	// Segments roll about once a second.
 	w.orders = w.newTarget("orders", max(1<<20, r.Rate*r.Size))
+	w.orders.StartTags()
 	w.leaders = w.newTarget("leaders", 1<<20)
 	w.audit = w.newTarget("audit", 1<<20)
 	w.churn = w.newTarget("churn", 1<<20)
@@ -145,6 +159,7 @@ func startWorkload(ctx context.Context, r *run) (*workload, error) {
 		w.every(50*time.Millisecond, func(rng *rand.Rand) { w.watchChain(t, rng) })
 		w.startFollowers(t)
 	}
+	w.every(200*time.Millisecond, func(rng *rand.Rand) { w.readTags(w.orders, rng) })
 	return w, nil
 }
 

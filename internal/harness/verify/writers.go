@@ -46,7 +46,7 @@ func (w *workload) writePipelined(g *gateway, named bool, rng *rand.Rand) {
 		for due = max(due, now-100*time.Millisecond); due <= now; due += interval {
 			entries, size := w.draw(rng)
 			id := t.BeginAppend(w.now(), checker.Batch{Writer: number, Entries: entries})
-			err := writer.Send(w.waiting, client.Batch{Entries: t.Entries(id, entries, size)}, func(position uint64, err error) {
+			err := writer.Send(w.waiting, t.batch(id, entries, size), func(position uint64, err error) {
 				w.endUnboundedAppend(t, id, position, err)
 			})
 			if !w.insist(err, "sending for writer %d", number) {
@@ -145,7 +145,7 @@ func (w *workload) appendTokenless(g *gateway, t *target, rng *rand.Rand) {
 	defer cancel()
 	entries, size := w.draw(rng)
 	id := t.BeginAppend(w.now(), checker.Batch{Entries: entries})
-	answer, err := g.Append(ctx, &api.AppendRequest{Log: t.name, Batch: &api.Batch{Entries: t.Entries(id, entries, size)}})
+	answer, err := g.Append(ctx, &api.AppendRequest{Log: t.name, Batch: t.withTags(id, &api.Batch{Entries: t.Entries(id, entries, size)})})
 	t.EndAppend(id, w.now(), answer.GetPosition(), err)
 }
 
@@ -160,7 +160,7 @@ func (w *workload) streamTokenless(rng *rand.Rand) {
 		entries, size := w.draw(rng)
 		id := t.BeginAppend(w.now(), checker.Batch{Writer: number, Entries: entries})
 		unanswered = append(unanswered, id)
-		err = stream.Send(&api.AppendStreamRequest{Log: t.name, Batches: []*api.Batch{{Entries: t.Entries(id, entries, size)}}})
+		err = stream.Send(&api.AppendStreamRequest{Log: t.name, Batches: []*api.Batch{t.withTags(id, &api.Batch{Entries: t.Entries(id, entries, size)})}})
 	}
 	for err == nil && len(unanswered) > 0 {
 		var answer *api.AppendStreamResponse

@@ -15,6 +15,13 @@ type Answer struct {
 	Forgotten *Forgotten
 }
 
+var (
+	// Expired says that the table has forgotten the writer or the answer, so an earlier attempt may have landed.
+	Expired = Answer{Code: api.Error_EXPIRED}
+	// ExpiredUnlanded is what a gateway makes of that if it has made no earlier attempt. The API gives that meaning to the value.
+	ExpiredUnlanded = Answer{Code: api.Error_EXPIRED, Value: 1}
+)
+
 var verdictCodes = [...]api.Error_Code{
 	batch.WrongTail: api.Error_WRONG_TAIL, batch.Fenced: api.Error_FENCED, batch.Forbidden: api.Error_FORBIDDEN,
 }

@@ -78,9 +78,9 @@ func TestAnIndependentWritersReplayGetsTheSumOfAllItsBatches(t *testing.T) {
 
 func TestBatchesFromBeforeVersion3AreNeitherConfirmedNorCalledOthers(t *testing.T) {
 	r := newRigOfTwoAnswers()
-	r.draft.NarrowDigests = true
+	r.storedDigest = (*batch.Record).FullDigest
 	r.run(t, 0, "abcde")
-	require.Nil(t, r.writers.get(batch.WriterID{}).dropped, "a node of 0.2.0 could not read the checkpoint")
+	require.Nil(t, r.writers.get(batch.WriterID{}).dropped, "a narrow digest was summed")
 	for range 2 {
 		require.Equal(t, "uncompared", r.run(t, 0, "abcdefghij"))
 		require.EqualValues(t, 10, r.Tail)

@@ -18,10 +18,6 @@ func (t *Table) EndLost() {
 // WithoutResets returns the part of a generation that comes from lost ends and branches.
 func WithoutResets(generation uint64) uint64 { return generation - generation%resetRange }
 
-// PassSource is for a promoted copy whose generation [Table.EndLost] may not have raised, since its source had been across such a gap already.
-// It takes a small step, so that the next lost end raises the generation even at a node of 0.2.0.
-func (s *State) PassSource() { s.Generation += resetRange }
-
 // followsGap reports whether a generation comes from lost ends alone. A log goes on after one at a multiple of a trillion, and no branch lands near that.
 func followsGap(generation uint64) bool { return generation%1_000_000_000_000 < 100*resetRange }
 

@@ -43,9 +43,11 @@ func inGeneration(writer byte, fence, generation uint64) batch.Record {
 func TestATokenThatIsReusedInAnotherGenerationRaisesNoFenceInVain(t *testing.T) {
 	for _, recordedAtVersion1 := range []bool{false, true} {
 		r := newRig(DefaultLimits)
-		r.draft.OmitGenerations = recordedAtVersion1
+		if recordedAtVersion1 {
+			r.storedDigest = (*batch.Record).StrongDigest
+		}
 		plain, raised := r.send(inGeneration(9, 0, 0)), r.send(inGeneration(1, 5, 0))
-		r.draft.OmitGenerations = false
+		r.storedDigest = nil
 		reset := inGeneration(2, 0, 0)
 		reset.EndsGeneration = true
 		require.False(t, r.send(reset).Failed())
@@ -62,15 +64,12 @@ func TestATokenThatIsReusedInAnotherGenerationRaisesNoFenceInVain(t *testing.T) 
 
 func TestARetryOfAFencedAppendFromClusterVersion1GetsItsAnswer(t *testing.T) {
 	r, reset := newRig(DefaultLimits), inGeneration(2, 0, 0)
-	r.draft.OmitGenerations, reset.EndsGeneration = true, true
+	r.storedDigest, reset.EndsGeneration = (*batch.Record).StrongDigest, true
 	r.send(reset)
-	first := inGeneration(1, 5, 1)
-	landed, _ := r.draft.Decide(&first)
-	require.Equal(t, new(inGeneration(1, 5, 1)).StrongDigest(), first.Digest, "a node that goes back would not recognize the retry")
-	r.commit(first)
+	landed := r.send(inGeneration(1, 5, 1))
 	fenced := r.send(inGeneration(3, 7, 2))
 
-	r.draft.OmitGenerations = false
+	r.storedDigest = nil
 	require.Equal(t, landed, r.send(inGeneration(1, 5, 1)))
 	require.Equal(t, fenced, r.send(inGeneration(3, 7, 2)))
 }

@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -189,13 +190,16 @@ func (m *machine) Append(t *rapid.T) {
 
 	sent := r
 	want, wantFresh := m.model.decide(r)
-	m.draft.NarrowDigests = oneIn(4, "at version 2")
 	got, fresh := m.draft.Decide(&r)
 	if (got != want || fresh != wantFresh) && (fresh || !m.model.allows(sent, got, want, wantFresh)) {
 		t.Fatalf("%+v was answered %v (fresh: %v), want %v (%v)", sent, got, fresh, want, wantFresh)
 	}
 	if fresh {
-		m.uncommitted, m.model.decisions = append(m.uncommitted, r), append(m.model.decisions, decision{Record: r, answer: got, age: state.Age})
+		made := decision{Record: r, answer: got, age: state.Age}
+		if oneIn(4, "at version 2") {
+			r.Digest = sent.FullDigest() // It is stored as that version did.
+		}
+		m.uncommitted, m.model.decisions = append(m.uncommitted, r), append(m.model.decisions, made)
 	}
 }
 
@@ -210,8 +214,9 @@ func (m *machine) Commit(t *rapid.T) {
 	m.follower.Apply(b)
 
 	m.model.now += elapsed
-	for ; n > 0; n-- {
+	for _, stored := range records[1:] {
 		m.model.decisions[m.model.committed].at = m.model.now
+		m.model.decisions[m.model.committed].Digest = stored.Digest
 		m.model.committed++
 	}
 	lastUse := map[batch.WriterID]time.Duration{}
@@ -234,6 +239,9 @@ func (m *machine) TakeOver(t *rapid.T) {
 		t.Fatal(err)
 	}
 	m.follower.Apply(batch.Checkpoint(1, batch.Boundary{}, time.Time{}, nil, table.Checkpoint(), true).Heads())
+	if rapid.Bool().Draw(t, "on the same node") {
+		table = m.table
+	}
 	m.table, m.draft, m.uncommitted = table, NewDraft(table), nil
 	m.model.decisions = m.model.decisions[:m.model.committed]
 }
@@ -274,8 +282,30 @@ func (m *machine) check(t *rapid.T) {
 	if size > limits.Bytes || settled > limits.Settled || size != m.table.Bytes() || size != charged || settled != m.table.named.settled {
 		t.Fatalf("the table holds %d bytes and %d settled answers, and counts %d, %d and %d", size, settled, m.table.Bytes(), charged, m.table.named.settled)
 	}
-	if m.draft.pending.count > len(m.uncommitted) || m.draft.records != len(m.uncommitted) {
-		t.Fatalf("the draft has %d writers for %d records", m.draft.pending.count, len(m.uncommitted))
+	m.checkPending(t)
+}
+
+// checkPending finds each uncommitted record where the draft would look for it, and nothing else there.
+func (m *machine) checkPending(t *rapid.T) {
+	ofWriter, ofPrincipal := map[batch.WriterID]int{}, map[batch.PrincipalID]int{}
+	for _, r := range m.uncommitted {
+		ofWriter[r.Writer]++
+		ofPrincipal[r.Writer.Principal()]++
+	}
+	strangers := 0
+	for _, r := range m.writers {
+		w, p := m.draft.find(r.Writer)
+		if p == nil && ofWriter[r.Writer] > 0 || p != nil && (p.len() != ofWriter[r.Writer] || p.len() == 0 || p.writer != w) {
+			t.Fatalf("the draft has %+v for %d records", p, ofWriter[r.Writer])
+		} else if p != nil && w == nil {
+			strangers++
+		}
+	}
+	if len(m.draft.strangers) != strangers || m.draft.uncommitted.Len() != len(m.uncommitted) {
+		t.Fatalf("the draft has %d strangers and %d records", len(m.draft.strangers), m.draft.uncommitted.Len())
+	}
+	if m.draft.reserved != nil && !maps.Equal(m.draft.reserved, ofPrincipal) {
+		t.Fatalf("the draft has reserved %v, want %v", m.draft.reserved, ofPrincipal)
 	}
 }
 

@@ -43,7 +43,8 @@ func TestATickOfVersion1RemembersASlowCommitAsThatVersionDoes(t *testing.T) {
 	table := NewTable(DefaultLimits)
 	slow := 10 * DefaultLimits.Window
 	for _, longestCommit := range []time.Duration{slow, 0, 0, 0, 0, 0} {
-		tick := AtVersion1(Tick(DefaultLimits.Window, longestCommit, DefaultLimits))
+		tick := Tick(DefaultLimits.Window, longestCommit, DefaultLimits)
+		tick.Named = false
 		table.Apply(batch.Encode(1, batch.Boundary{}, time.Now(), []batch.Record{tick}).Heads())
 	}
 	require.Equal(t, slow, table.commits.get())

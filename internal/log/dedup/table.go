@@ -60,6 +60,7 @@ type Table struct {
 	// depth is how many settled answers a named writer may keep. See [Table.shed].
 	depth int
 
+	draft *Draft         // if there is one
 	group []batch.Record // scratch; see [prefetchGroup]
 }
 
@@ -109,30 +110,33 @@ func (t *Table) FingerprintBytes() int { return t.forgotten.bytes }
 // Limits returns the limits that are in force.
 func (t *Table) Limits() Limits { return t.limits }
 
-// Apply moves the table past the next committed batch. One without records changes nothing.
-func (t *Table) Apply(b batch.Heads) { t.apply(b, nil, func(*batch.Record) {}) }
+// Apply moves the table past the next committed batch, and ends any draft. A batch without records changes nothing.
+func (t *Table) Apply(b batch.Heads) {
+	t.endDraft()
+	t.apply(b, t.prefetchChanges, func(r *batch.Record) { t.remember(t.writers.get(r.Writer), r) })
+}
 
-// apply is Apply, and calls applied after each record that is an append. If that looks its writer up in a roster, pending is the roster.
-func (t *Table) apply(b batch.Heads, pending *roster, applied func(*batch.Record)) {
+// apply gives each group of the batch's records to prefetch, and then each that is an append to remember.
+func (t *Table) apply(b batch.Heads, prefetch func([]batch.Record), remember func(*batch.Record)) {
 	if len(b) == 0 {
 		return
 	}
 	for len(b) > 0 {
-		for t.group = t.group[:0]; len(b) > 0 && len(t.group) < prefetchGroup; {
-			t.group = append(t.group, batch.Record{})
-			b = b.Next(&t.group[len(t.group)-1])
+		n := 0
+		for ; len(b) > 0 && n < prefetchGroup; n++ {
+			if n == len(t.group) {
+				t.group = append(t.group, batch.Record{})
+			}
+			b = b.Next(&t.group[n])
 		}
-		if t.writers.prefetch(t.group, true); pending != nil {
-			pending.prefetch(t.group, false)
-		}
-		for i := range t.group {
+		prefetch(t.group[:n])
+		for i := range n {
 			if r := &t.group[i]; r.Verdict == batch.Tick {
 				t.tick(r)
 			} else if r.FromCopier() {
 				t.applyCopied(r)
 			} else {
-				t.remember(r)
-				applied(r)
+				remember(r)
 			}
 		}
 	}
@@ -141,8 +145,9 @@ func (t *Table) apply(b batch.Heads, pending *roster, applied func(*batch.Record
 	t.room = Room{}
 }
 
-func (t *Table) remember(r *batch.Record) {
-	w, charged := t.writers.get(r.Writer), 0
+// remember adds an append to its writer, which is nil if the table lacks it, and returns the writer.
+func (t *Table) remember(w *writer, r *batch.Record) *writer {
+	charged := 0
 	if w == nil {
 		// This may be a writer that was forgotten while the record was in flight. Its
 		// earlier pipelines then stay stopped, because they began before this one.
@@ -171,6 +176,7 @@ func (t *Table) remember(r *batch.Record) {
 	t.trim(w)
 	t.link(w)
 	t.charge(w, w.bytes()-charged)
+	return w
 }
 
 // trim drops the answers that a writer need not keep. It must not be linked.
@@ -224,6 +230,7 @@ func (t *Table) shed() {
 // appended there, so all are forgotten, and no name is known to be new. The fence is the last one known.
 func (t *Table) Skip(to batch.Position) {
 	state := State{Tail: to, Fence: t.Fence, Generation: t.Generation, Age: t.Age + uint64(to-t.Tail), Copy: t.Copy.skipped(to)}
+	t.endDraft()
 	*t = *NewTable(t.limits)
 	t.State, t.horizon, t.forgotten.lost = state, state.Age, true
 }

@@ -14,6 +14,8 @@ import (
 
 // A rig is a sequencer whose every batch commits at once.
 type rig struct {
+	// storedDigest, if set, gives records the digests that an earlier release stored.
+	storedDigest func(*batch.Record) batch.Digest
 	*Table
 	draft     *Draft
 	timeOfDay time.Time
@@ -37,7 +39,11 @@ func (r *rig) send(records ...batch.Record) (last Answer) {
 	var decided []batch.Record
 	for _, record := range records {
 		var fresh bool
+		sent := record
 		if last, fresh = r.draft.Decide(&record); fresh {
+			if r.storedDigest != nil {
+				record.Digest = r.storedDigest(&sent)
+			}
 			decided = append(decided, record)
 		}
 	}

@@ -23,15 +23,8 @@ const TickEvery = time.Millisecond
 func Tick(elapsed, longestCommit time.Duration, limits Limits) batch.Record {
 	return batch.Record{
 		Verdict: batch.Tick, Sequence: uint64(elapsed), Fence: uint64(longestCommit), Epoch: uint64(limits.Window), Settled: uint64(limits.Bytes),
-		Named: true, // See AtVersion1.
+		Named: true, // See [Table.tick].
 	}
-}
-
-// AtVersion1 returns a tick as cluster version 1 writes it, after which a table remembers a slow commit for longer
-// than it needs to. The tick says which rule applies, because the tables of all nodes must forget the same writers.
-func AtVersion1(tick batch.Record) batch.Record {
-	tick.Named = false
-	return tick
 }
 
 // Room is what the sequencer's node has memory for, of the things that a table keeps beyond the window and would
@@ -54,7 +47,7 @@ func (t *Table) tick(r *batch.Record) {
 	t.clock += elapsed
 	t.limits.Window, t.limits.Bytes = time.Duration(r.Epoch), int(r.Settled)
 	period := t.limits.Window
-	if !r.Named {
+	if !r.Named { // A stored tick of cluster version 1 keeps its rule, since every node must forget the same writers.
 		period += t.commits.get()
 	}
 	t.commits.observe(time.Duration(r.Fence), elapsed, period)

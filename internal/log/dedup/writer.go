@@ -29,6 +29,8 @@ type writer struct {
 	// condition. Every pipeline that started below it is stopped for good.
 	stoppedBelow uint64
 
+	// pending belongs to the table's draft, and is nil unless that has uncommitted decisions of this writer.
+	pending    *pending
 	prev, next *writer
 }
 
@@ -114,5 +116,8 @@ func (t *Table) drop(w *writer) {
 	t.horizon = max(t.horizon, w.pastEpoch, 1)
 	t.unlink(w)
 	t.charge(w, -w.bytes())
+	if w.pending != nil {
+		t.draft.attach(w.pending, nil)
+	}
 	t.writers.free(w)
 }

@@ -70,11 +70,14 @@ type Gateway struct {
 	submitter sequencer.Submitter // serves all the outboxes
 	readers   list.List           // of *Reader
 	reads     uint64              // how many there have been
+	verdicts  uint64              // how often the nodes' verdicts on each other have changed
 	// full names the nodes whose disks are, and roomy counts the others that could take a segment.
 	full  []string
 	roomy int
 	// crowded is set while some node's report says so.
 	crowded bool
+
+	slowAppends slowAppends
 }
 
 // A logState is the gateway's state for one log.
@@ -93,6 +96,7 @@ type logState struct {
 // New returns a node's gateway.
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *headroom.Limiter) *Gateway {
 	g := &Gateway{StripeBytes: DefaultStripeBytes, endpoint: e, peers: peers, logs: logs, headroom: headroom, logStates: map[*virtuallog.Log]*logState{}}
+	g.submitter = sequencer.Submitter{Endpoint: e, ClusterVersion: logs.Store.ClusterVersion}
 	g.WhyStopped = func(*virtuallog.Log) string { return "" }
 	g.Credit = credit.NewLedger(e.Loop, g.limitOf)
 	logs.OnChange(func(log *virtuallog.Log) {
@@ -107,6 +111,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *
 	e.Every(time.Second, g.reviewReaders)
 	e.Go(g.reviewLogs)
 	peers.OnChange(g.reviewDisks)
+	peers.OnChange(func() { g.verdicts++ })
 	return g
 }
 
@@ -155,8 +160,7 @@ func (g *Gateway) Submit(log *virtuallog.Log, r *Request) {
 		return
 	}
 	if outbox := &g.logState(log).outbox; outbox.predatesLoss(r.Records) {
-		expired := dedup.Answer{Code: api.Error_EXPIRED, Value: 1}
-		g.endpoint.Soon(func() { r.Caller.Answered(slices.Repeat([]dedup.Answer{expired}, len(r.Records)), nil) })
+		g.endpoint.Soon(func() { r.Caller.Answered(slices.Repeat([]dedup.Answer{dedup.ExpiredUnlanded}, len(r.Records)), nil) })
 	} else {
 		outbox.add(r)
 	}

@@ -51,6 +51,11 @@ type outbox struct {
 	latency time.Duration
 	// slow is set if the last answer was, until the outbox has been idle.
 	slow bool
+	// questions wait for an answer to one of the queue's requests, so there are none while that is empty.
+	questions fifo.Queue[*Request]
+	// lapses are as of the last look at the chain, and lapsed is when they were first seen.
+	lapses lapses
+	lapsed time.Time
 	// added counts the requests and the records that have ever been queued.
 	added mark
 
@@ -72,6 +77,7 @@ type Request struct {
 	// Buffer holds the records' entries, if those are in pooled memory. The caller keeps its reference until the answer.
 	Buffer *buffer.Buffer
 	Caller Caller
+	Delays Delays
 	// Footprint is the memory that the caller touches when it is answered. By then that has left the cache.
 	Footprint [4]prefetch.Span
 
@@ -81,7 +87,7 @@ type Request struct {
 // Cost is the credit that some appends take.
 func Cost(records []batch.Record) (bytes int) {
 	for i := range records {
-		bytes += len(records[i].Entries) + credit.Overhead
+		bytes += records[i].Payload() + credit.Overhead
 	}
 	return bytes
 }
@@ -175,6 +181,7 @@ func (o *outbox) chainChanged() {
 		o.failAll(o.log.Gone())
 		return
 	}
+	o.noteLapses()
 	was, to := o.target, o.log.Target()
 	if was != nil && was.ID == to.ID {
 		return
@@ -248,7 +255,7 @@ func (o *outbox) send() {
 
 	stream, to, start, count := o.sequence.Stream, o.target, queue[from].start, o.sent-from
 	o.peers.Quicken()
-	o.submitter.Submit(o.endpoint, o.log, to, o.sequence, max(o.latency, o.window.Age(o.endpoint.Now())), func(answers []dedup.Answer, err error) {
+	o.submitter.Submit(o.log, to, o.sequence, max(o.latency, o.window.Age(o.endpoint.Now())), func(answers []dedup.Answer, err error) {
 		switch current := stream == o.sequence.Stream; {
 		case err == nil && current:
 			o.latency = o.window.Answered(o.endpoint.Now())
@@ -292,16 +299,21 @@ func (o *outbox) deliver(from *chain.Segment, start mark, count int, answers []d
 			r.unresolved = from.Attempt < r.latestAttempt && slices.ContainsFunc(r.answers, dedup.Answer.Temporary)
 		}
 	}
+	var (
+		arrived time.Time
+		landed  bool
+	)
 	for now := o.endpoint.Now(); o.queue.Len() > 0 && o.queue.Items()[0].answers != nil; {
 		r := o.queue.Pop()
+		arrived, landed = r.arrived, len(r.answers) > 0 && !r.answers[0].Failed()
 		if o.sent > 0 {
 			o.sent--
 		} else {
 			o.unsentBytes -= r.bytes
 		}
 		for i := range r.answers {
-			if r.answers[i].Code == api.Error_EXPIRED && r.sends == 1 {
-				r.answers[i].Value = 1 // In the API that says that it cannot have landed, and this was its only attempt from here.
+			if r.answers[i] == dedup.Expired && r.sends == 1 {
+				r.answers[i] = dedup.ExpiredUnlanded // This was its only attempt from here.
 			}
 		}
 		o.progress = now
@@ -314,6 +326,7 @@ func (o *outbox) deliver(from *chain.Segment, start mark, count int, answers []d
 			r.Caller.Answered(r.answers, nil)
 		}
 	}
+	o.answerQuestions(arrived, landed)
 	o.sendSoon()
 }
 
@@ -341,6 +354,7 @@ func (o *outbox) runWatchdog(t *loop.Task) {
 		case o.queue.Len() == 0:
 			return
 		case waited > o.peers.Stretch(timeouts.GiveUp):
+			o.noteGivenUp()
 			o.failAll(o.gaveUp(o.log, o.lastErr))
 		case waited > resend && t.Since(o.streamBegan) > resend:
 			o.latency = waited
@@ -354,8 +368,8 @@ func (o *outbox) runWatchdog(t *loop.Task) {
 
 func (o *outbox) failAll(err error) {
 	o.restart()
-	failed := o.queue.Items()
-	o.queue, o.unsentBytes, o.slow = fifo.Queue[*Request]{}, 0, false
+	failed := slices.Concat(o.queue.Items(), o.questions.Items())
+	o.queue, o.questions, o.unsentBytes, o.slow = fifo.Queue[*Request]{}, fifo.Queue[*Request]{}, 0, false
 	for _, r := range failed {
 		o.countAppends(r, nil, o.endpoint.Now())
 		r.Caller.Answered(nil, err)

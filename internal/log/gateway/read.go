@@ -26,6 +26,8 @@ type Range struct {
 	Last  *uint64
 	// Limit, if set, is the most entries that it has.
 	Limit *uint64
+	// Filter, if set, has the tags of the only entries that it wants. See filter.go.
+	Filter virtuallog.Filter
 	// Follow waits at the tail instead of ending there.
 	Follow bool
 	// Stripe is set for a part of a larger read, which follows. That part is the whole range, or else its Share. See package stripe.
@@ -34,6 +36,8 @@ type Range struct {
 	Share  stripe.Share
 	// After, if set, asks for [Chunk.Segment]. Unless it is zero, it is that of the entry before From. See [Gateway.CheckPast].
 	After *uint64
+	// Frames is set if the reader takes [Chunk.Frames].
+	Frames bool
 	// ByID is set if the reader has named the log by its ID.
 	ByID bool
 	// Client names the reader to operators. It is also a [quota.Client].
@@ -42,15 +46,23 @@ type Range struct {
 	Evict func()
 }
 
-// A Chunk is consecutive entries. It is valid only until the reader asks for the next, or for the one after a chunk without More.
+// A Chunk is consecutive entries, or those of them that a filter wants. It is valid only until the reader asks for the next, or for the one after a chunk without More.
 // Its pieces are valid for as long as anyone has retained its Refs.
 type Chunk struct {
 	Position batch.Position
 	Pieces   []batch.Entries
-	Refs     buffer.Refs
-	Spans    batch.Spans
-	Count    int
-	Bytes    int
+	// Frames has more of the entries, if the reader takes them so.
+	Frames []Frame
+	Refs   buffer.Refs
+	Spans  batch.Spans
+	Count  int
+	Bytes  int
+	Tags   batch.Tags
+	// In a filtered read, Positions has that of each entry, and Skipped counts the others that the chunk covers.
+	Positions []batch.Position
+	Skipped   uint64
+	scanned   int        // the stored bytes of all the entries that it has looked at
+	time      batch.Time // of the first batch that it has looked at
 	// Segment is the ID of the segment that has the entries. An empty chunk may have that of the entry before its position.
 	Segment uint64
 	// LogID is set in the first chunk of a read, and so is End unless the read follows.
@@ -61,7 +73,20 @@ type Chunk struct {
 	// NextSlot, in a share, is that of the batch after the entries. More is set if another chunk of the share is at hand.
 	NextSlot int
 	More     bool
+
+	// Bytes is the size of the pieces and the frames. The entries take shrunk more than that when all
+	// are plain, and grown fewer in their batches.
+	shrunk, grown int
 }
+
+// A Frame is compressed entries of a chunk, which come after so many of its pieces.
+type Frame struct {
+	batch.Frame
+	After int
+}
+
+// PlainBytes is the size of the entries when none is compressed.
+func (c *Chunk) PlainBytes() int { return c.Bytes + c.shrunk }
 
 // chunkBytes is the size at which a chunk ends. With one more batch it still fits a message.
 const chunkBytes = 1 << 20
@@ -101,7 +126,7 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 	first, shared := Chunk{LogID: log.Chain.ID}, r.Share.Batches > 0
 	if r.Stripe {
 		log.Poll() // The advice has the commit point, which a node that only serves history would never ask for.
-		first.Stripes = g.stripes(log, from)
+		first.Stripes = g.stripes(log, from, r)
 	}
 	// A follower that is ahead of this node gets its first chunk before the check, which may take as long as a failover.
 	checks := r.After != nil && (r.From != nil || r.Last != nil)
@@ -122,23 +147,24 @@ func (g *Gateway) read(t *loop.Task, log *virtuallog.Log, r Range, yield func(Ch
 		}
 	}
 	g.reads++
-	taken, claimant := sample{since: t.Now()}, headroom.Claimant{Name: r.Client, Log: log.Chain.ID, Read: g.reads}
+	taken, claimant := sample{since: t.Now(), verdicts: g.verdicts}, headroom.Claimant{Name: r.Client, Log: log.Chain.ID, Read: g.reads}
 	deliver := func(c Chunk) bool {
 		if r.After != nil {
-			c.Segment = log.Chain.Holding(c.Position).ID
+			c.Segment = log.Chain.Holding(c.Next() - 1).ID
 		}
-		if c.Bytes >= pacedBytes {
-			g.pace(t, log, r, claimant, c)
+		if bytes := g.pacedSize(log, c); bytes >= pacedBytes {
+			g.pace(t, log, r, claimant, c, bytes)
 		}
 		if !r.Stripe || shared {
 			c.Stripes = g.advise(log, &taken, c, to, r)
 		}
 		return yield(c)
 	}
-	for reading := (virtuallog.Reading{To: to, Follow: r.Follow, Stripe: r.Stripe, Share: r.Share, Client: quota.Client(r.Client), Evict: r.Evict}); ; {
-		err := stream(t, log, &from, reading, deliver)
+	sieve := newSieve(r)
+	for reading := (virtuallog.Reading{To: to, Filter: r.Filter, Follow: r.Follow, Stripe: r.Stripe, Share: r.Share, Frames: r.Frames, Client: quota.Client(r.Client), Evict: r.Evict}); ; {
+		err := stream(t, log, &from, reading, sieve, deliver)
 		if end, ok := errors.AsType[shareEnd](err); ok {
-			yield(Chunk{Position: from, End: &end.Position, Stripes: g.stripes(log, end.Position)})
+			yield(Chunk{Position: from, End: &end.Position, Stripes: g.stripes(log, end.Position, r)})
 			return nil
 		} else if err == errRebuilt && shared {
 			return api.Errorf(api.Error_UNKNOWN, "the chain of log %q has been rebuilt", log.Name())
@@ -172,16 +198,28 @@ func (g *Gateway) checkReach(t *loop.Task, log *virtuallog.Log, from batch.Posit
 	return nil
 }
 
+// pacedSize is what a chunk counts for against the readers' limits. A scan of history has
+// taken the node's link and processors for all that it has looked at, while recent batches are shared.
+func (g *Gateway) pacedSize(log *virtuallog.Log, c Chunk) int {
+	if c.scanned > c.Bytes && g.class(log, c.Position) == loglet.History {
+		return c.scanned
+	}
+	return c.Bytes
+}
+
 // pace waits until the node's link has room for a chunk.
-func (g *Gateway) pace(t *loop.Task, log *virtuallog.Log, r Range, claimant headroom.Claimant, c Chunk) {
+func (g *Gateway) pace(t *loop.Task, log *virtuallog.Log, r Range, claimant headroom.Claimant, c Chunk, bytes int) {
+	g.headroom.Yield(t, bytes)
 	switch class := g.class(log, c.Position); {
 	case g.Credit.Standing() && (!r.Follow || g.starves(log)):
 		// Recent entries are otherwise not limited on a node that only forwards appends. In an overload they would keep those from its link for seconds.
-		g.headroom.Wait(t, loglet.History, c.Bytes)
-	case (r.Follow || g.headroom.OnlyBusy()) && (class == loglet.History || log.CatchingUp(c.Position, c.Spans[0].Time)):
-		g.headroom.WaitFor(t, headroom.Claim{Claimant: claimant, Rate: log.CatchUpRate() * float64(r.Share.Count()) / stripe.Slots}, c.Bytes)
+		g.headroom.Wait(t, loglet.History, bytes)
+	case (r.Follow || g.headroom.OnlyBusy()) && (class == loglet.History || log.CatchingUp(c.Position, c.time)):
+		// The log's rate is in stored bytes. A reader that gets them expanded needs more to keep up.
+		rate := log.CatchUpRate() * float64(bytes) / float64(max(bytes-c.grown, 1))
+		g.headroom.WaitFor(t, headroom.Claim{Claimant: claimant, Rate: rate * float64(r.Share.Count()) / stripe.Slots}, bytes)
 	default:
-		g.headroom.Wait(t, class, c.Bytes)
+		g.headroom.Wait(t, class, bytes)
 	}
 }
 
@@ -217,7 +255,7 @@ type shareEnd struct{ batch.Position }
 func (shareEnd) Error() string { return "the share has ended" }
 
 // stream yields the entries up to the reading's end, and moves from past them.
-func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallog.Reading, yield func(Chunk) bool) error {
+func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallog.Reading, sieve *sieve, yield func(Chunk) bool) error {
 	var (
 		ended   bool
 		trimmed error
@@ -234,8 +272,8 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 			ended, trimmed = true, log.Chain.Trimmed(c.Position)
 			return false
 		}
-		*from = c.Position + batch.Position(c.Count)
-		ended = !yield(c) || *from == r.To
+		*from = c.Next()
+		ended = !yield(c) || *from == r.To || sieve.spent()
 		return !ended
 	}
 	// done is for a read that has no more entries before its end.
@@ -246,7 +284,7 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 		return trimmed
 	}
 	readPosition, err := log.Seek(t, *from, r, func(p batch.Piece) bool {
-		return send(Chunk{Position: *from, Pieces: []batch.Entries{p.Entries}, Spans: p.Spans, Count: p.Count, Bytes: len(p.Entries)})
+		return send(Chunk{Position: *from, Pieces: []batch.Entries{p.Entries}, Spans: p.Spans, Count: p.Count, Bytes: len(p.Entries), time: p.Spans[0].Time})
 	})
 	if ended || err != nil {
 		return cmp.Or(trimmed, err)
@@ -259,9 +297,10 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 			return err
 		}
 		for i, p := range page {
-			if start := p.Start.Position; chunk.Count == 0 && chunk.Position < start && shared {
+			fresh := chunk.Next() == chunk.Position
+			if start := p.Start.Position; fresh && chunk.Position < start && shared {
 				chunk.Position = start // The entries between are in other shares.
-			} else if chunk.Count == 0 && chunk.Position < start && start <= log.Chain.LostTo {
+			} else if fresh && chunk.Position < start && start <= log.Chain.LostTo {
 				return log.Chain.Gap(chunk.Position, start)
 			}
 			if chunk.Position >= r.To {
@@ -269,15 +308,22 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 			} else if p.Filler && chunk.Position < p.End.Position {
 				return log.Chain.Gap(chunk.Position, p.End.Position)
 			}
-			chunk.add(p, r.To)
-			next := chunk.Position + batch.Position(chunk.Count)
+			if fresh {
+				chunk.time = p.End.Time
+			}
+			if sieve != nil {
+				sieve.add(&chunk, p, r.To)
+			} else {
+				chunk.add(p, r.To)
+			}
+			next := chunk.Next()
 			more := i+1 < len(page) && !page[i+1].Filler
-			if chunk.Count == 0 || next < r.To && chunk.Bytes+len(chunk.Spans)*spanBytes < chunkBytes && more && page[i+1].Start.Offset == p.End.Offset {
+			if next == chunk.Position || next < r.To && !sieve.spent() && more && page[i+1].Start.Offset == p.End.Offset && chunk.hasRoomFor(page[i+1]) {
 				continue
 			}
 			if shared {
 				chunk.NextSlot = r.Share.Slot(uint64(p.End.Offset))
-				chunk.More = more && len(page[i+1].Entries) > 0 && page[i+1].Start.Position < r.To
+				chunk.More = more && page[i+1].PlainBytes() > 0 && page[i+1].Start.Position < r.To
 			}
 			if !send(chunk) && next == r.To {
 				return done()
@@ -287,7 +333,7 @@ func stream(t *loop.Task, log *virtuallog.Log, from *batch.Position, r virtuallo
 			if chunk.More {
 				chunk = Chunk{}
 			}
-			chunk = Chunk{Position: next, Pieces: chunk.Pieces[:0], Refs: chunk.Refs[:0], Spans: chunk.Spans[:0]}
+			chunk = Chunk{Position: next, Pieces: chunk.Pieces[:0], Frames: chunk.Frames[:0], Refs: chunk.Refs[:0], Spans: chunk.Spans[:0], Tags: chunk.Tags[:0], Positions: chunk.Positions[:0]}
 		}
 	}
 	if s := log.Chain.Holding(first); shared && s != nil && s.Start <= first && s.End != nil {
@@ -357,11 +403,17 @@ func (c *Chunk) add(p *virtuallog.Parcel, to batch.Position) {
 	} else if first >= end {
 		return
 	}
-	_, entries := p.Entries.Cut(int(first - at))
-	if end < p.End.Position {
-		entries, _ = entries.Cut(int(end - first))
+	c.addTags(p.Tags.Slice(int(first-at), int(end-at)), int(end-first))
+	if c.Count += int(end - first); p.Compressed() { // The reader wants all of it, or it would have been expanded.
+		c.Frames = append(c.Frames, Frame{p.Frame, len(c.Pieces)})
+		c.Bytes, c.shrunk = c.Bytes+len(p.Frame.Data), c.shrunk+p.Frame.Plain-len(p.Frame.Data)
+	} else {
+		_, entries := p.Entries.Cut(int(first - at))
+		if end < p.End.Position {
+			entries, _ = entries.Cut(int(end - first))
+		}
+		c.Pieces, c.Bytes, c.grown = append(c.Pieces, entries), c.Bytes+len(entries), c.grown+p.Saved*len(entries)/len(p.Entries)
 	}
-	c.Pieces, c.Count, c.Bytes = append(c.Pieces, entries), c.Count+int(end-first), c.Bytes+len(entries)
 	if p.Buffer != nil {
 		c.Refs = append(c.Refs, p.Buffer)
 	}

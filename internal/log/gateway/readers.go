@@ -55,7 +55,7 @@ func (g *Gateway) offer(r *Reader, c Chunk, yield func(Chunk, error) bool) bool 
 	if waits := r.stripe && c.Count == 0; r.element == nil && !waits {
 		r.element = g.readers.PushBack(r)
 	}
-	r.Position, r.waiting = c.Position+batch.Position(c.Count), 0
+	r.Position, r.waiting = c.Next(), 0
 	if !r.Log.Deleted {
 		if d := g.logState(r.Log); c.Position <= d.readFailure.position && d.readFailure.position < r.Position {
 			d.readFailure = readFailure{}

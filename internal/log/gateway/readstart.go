@@ -13,9 +13,9 @@ import (
 // Its client would otherwise take a node that stays behind the tail for one that is cut off.
 const reportEvery = 100 * time.Millisecond
 
-// limited returns the end of a read that starts at from.
+// limited returns the end of a read that starts at from. That of a filtered read depends on what it finds.
 func (r Range) limited(from, to batch.Position) batch.Position {
-	if r.Limit != nil && from < to && *r.Limit < uint64(to-from) {
+	if r.Limit != nil && (r.Filter == nil || *r.Limit == 0) && from < to && *r.Limit < uint64(to-from) {
 		return from + batch.Position(*r.Limit)
 	}
 	return to

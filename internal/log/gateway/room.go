@@ -44,6 +44,9 @@ func (g *Gateway) RoomProblems(log *virtuallog.Log) []finding.Finding {
 func (g *Gateway) reviewDisks() {
 	g.full, g.roomy, g.crowded = nil, 0, false
 	for _, p := range g.peers.All() {
+		if g.logs.Store.IsWitness(p.Name) {
+			continue
+		}
 		g.crowded = g.crowded || p.Up && p.Crowded != ""
 		if p.Up && p.DiskState == health.DiskFull {
 			g.full = append(g.full, p.Name)

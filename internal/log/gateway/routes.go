@@ -42,6 +42,9 @@ func (g *Gateway) Routes(t *loop.Task) Routes {
 		down []string
 	)
 	for _, p := range g.peers.All() {
+		if g.logs.Store.IsWitness(p.Name) {
+			continue // It takes no clients.
+		}
 		if p.Lost || p.Draining {
 			r.Lost = append(r.Lost, p.Name)
 		}
@@ -96,5 +99,5 @@ func (g *Gateway) inTouchWith(lost *health.Peer) []string {
 	if !lost.Down || lost.Lost || g.endpoint.Since(lost.Since) < secondOpinion {
 		return nil
 	}
-	return g.peers.HeardBy(lost.Name)
+	return slices.DeleteFunc(g.peers.HeardBy(lost.Name), g.logs.Store.IsWitness)
 }

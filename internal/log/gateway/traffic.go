@@ -77,6 +77,10 @@ func (o *outbox) countAppends(r *Request, answers []dedup.Answer, now time.Time)
 		}
 	}
 	wait := now.Sub(r.arrived)
+	o.headroom.Answered(wait)
+	if r.Delays.Loop+r.Delays.Credit+wait > slowAppend && answers != nil {
+		o.noteSlow(r, wait)
+	}
 	bucket, _ := slices.BinarySearch(WaitBounds[:], wait)
 	o.count(o.log, func(t *Traffic) {
 		t.Acknowledged += acknowledged

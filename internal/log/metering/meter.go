@@ -56,7 +56,7 @@ type segmentSize struct{ Number, ID, Bytes uint64 }
 func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 	recent := m.recent.add(0, now, burst)
 	for _, a := range m.accounts {
-		if a.StoredBytes > 0 && (a.Stored >= a.StoredBytes || mustFit(r, a.StoredBytes) && a.Stored+uint64(len(r.Entries)) > a.StoredBytes) {
+		if a.StoredBytes > 0 && (a.Stored >= a.StoredBytes || mustFit(r, a.StoredBytes) && a.Stored+uint64(r.Payload()) > a.StoredBytes) {
 			return a.refuse(overStored)
 		}
 	}
@@ -68,7 +68,7 @@ func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 			return a.refuse(overRate)
 		}
 	}
-	charge := uint64(max(len(r.Entries), leastCharge))
+	charge := uint64(max(r.Payload(), leastCharge))
 	for _, a := range m.accounts {
 		a.debt += float64(charge)
 		a.recent.add(float64(charge), now, shownOver)
@@ -83,7 +83,7 @@ func (m *Meter) Admit(now time.Time, r *batch.Record) Refusal {
 // mustFit reports whether a record may not cross a quota of bytes stored, since it has joined several appends.
 // One that cannot be divided still may, if it is so large that it might never fit.
 func mustFit(r *batch.Record, quota uint64) bool {
-	return !r.FromCopier() && 0 < r.Each && r.Each < r.Count && (r.Divisible || uint64(len(r.Entries)) <= quota/8)
+	return !r.FromCopier() && 0 < r.Each && r.Each < r.Count && (r.Divisible || uint64(r.Payload()) <= quota/8)
 }
 
 // pay takes what the rate has paid for off the debt, and returns the rest.

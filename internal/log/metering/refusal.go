@@ -20,7 +20,7 @@ const (
 	ofPrefix
 	perLetter
 
-	// overShare is for the disks' margins. A gateway of 0.2.0 explains it as a quota "*" of bytes stored.
+	// overShare is for the disks' margins.
 	overShare = overRate | overStored | ofPrefix
 	// overEtcdShare is for the etcd protocol's margin.
 	overEtcdShare = overShare + perLetter

@@ -30,7 +30,7 @@ func (s *Sequencer) sendBegin(description []byte) {
 		body, s.unwritten = s.unwritten, nil
 	}
 	s.partsOut++
-	s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), description, body, whole)}, 0)
+	s.send(batch.PrepareCheckpoint(description, body, whole), 0)
 }
 
 // LargeCheckpoint is the size of the segment's checkpoint if that takes more than a block of a disk, and otherwise zero.
@@ -49,7 +49,7 @@ func (s *Sequencer) sendParts() {
 		if last {
 			s.unwritten = nil
 		}
-		s.send(batch.Pooled{Batch: batch.Checkpoint(s.Segment.ID, s.next, s.batchTime(), nil, part, last)}, 0)
+		s.send(batch.PrepareCheckpoint(nil, part, last), 0)
 	}
 }
 

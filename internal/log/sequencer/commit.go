@@ -63,6 +63,8 @@ type Tail struct {
 	Window time.Duration
 	// Copy is set if the log was made as a copy of another.
 	Copy *dedup.Copy `cbor:",omitempty"`
+	// Ratio is [Sequencer.CompressionRatio].
+	Ratio float64 `cbor:",omitempty"`
 }
 
 // checkTail answers with the commit point, once a round that began after the question
@@ -112,7 +114,7 @@ func (s *Sequencer) answerTailChecks(checks []func(*Tail, error), err error) {
 	var tail *Tail
 	if err == nil {
 		fence := dedup.Inherited(s.log.Chain.FenceInForce()).Shown(s.committed.Generation, s.committed.Fence)
-		tail = &Tail{s.commitPoint, fence, s.committed.Generation, s.committed.Age, cmp.Or(s.log.Chain.Policy.DedupWindow, s.host.limits.Window), s.Copy()}
+		tail = &Tail{s.commitPoint, fence, s.committed.Generation, s.committed.Age, cmp.Or(s.log.Chain.Policy.DedupWindow, s.host.limits.Window), s.Copy(), s.CompressionRatio()}
 	}
 	for _, reply := range checks {
 		reply(tail, err)

@@ -208,7 +208,7 @@ func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedup
 		}
 	}
 	l.at = end
-	sawPromotion, firstCrossing := l.table.Copy.Promoted && filled == 0, l.table.Tail < open.Start
+	sawPromotion := l.table.Copy.Promoted && filled == 0
 	l.reach(log, open.Start)
 	if filled > 0 || crossesLoss { // A batch without entries may have raised the fence, and its loss leaves no gap.
 		l.restoreFence(c, open.Start)
@@ -217,16 +217,12 @@ func (l *dedupState) catchUp(t *loop.Task, log *virtuallog.Log, h *Host) (*dedup
 		l.table.Copy.Promoted, l.table.Copy.At = true, *left
 	}
 	if last != nil && last.End.Position < open.Start { // The open segment records the generation, for every later replay.
-		before := l.table.Generation
 		l.table.EndLost()
-		// Even a cluster that gives its own promotions no branch may have copied a generation that has one.
-		if l.table.Copy.Promoted && (h.branch(log) != 0 || dedup.Branched(l.table.Generation, l.table.Tail)) {
+		if l.table.Copy.Promoted {
 			if !sawPromotion {
 				l.table.PassBranches()
 			}
 			l.table.BranchOff(c.ID)
-		} else if l.table.Copy.Promoted && firstCrossing && (!sawPromotion || l.table.Generation == before) {
-			l.table.PassSource()
 		}
 	}
 	return l, nil

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/flow/fifo"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
@@ -41,7 +40,7 @@ func (h *Host) sleepIfIdle(log *virtuallog.Log) {
 // were in flight, the table would be put away without it, and its retry would land twice.
 func (s *Sequencer) maySleep() bool {
 	return s.is(Open) && s.draft != nil && s.flights.Len() == 0 && len(s.queue) == 0 && s.commitPoint.Checkpointed() &&
-		s.dedupState.backlog.Len() == 0 && s.host.logs.Store.ClusterVersion() >= version.V2
+		s.dedupState.backlog.Len() == 0
 }
 
 func (s *Sequencer) sleep() {

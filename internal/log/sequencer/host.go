@@ -45,6 +45,8 @@ type Host struct {
 	// Spills, if set, takes the tables of dormant logs whose checkpoints are larger than InlineBytes.
 	Spills      Spills
 	InlineBytes int
+	// MinCompressed is the size of the smallest batch that is worth compressing.
+	MinCompressed int
 	// OnWake is called when a dormant sequencer wakes or closes.
 	OnWake func(*virtuallog.Log)
 	// OnTransition, if set, is told of each change of a sequencer's state.
@@ -61,6 +63,7 @@ type role struct {
 	lateBegins int
 	// lastWindow is the size of the open segment's window, if its sequencer has closed for this node while its commits were slow.
 	lastWindow int
+	shrinkage  shrinkage
 
 	// The dedupState belongs to a sequencer that has begun, and otherwise to the task that is following one.
 	// A takeover keeps it until [Host.Begin] returns, even if its successor is closed or replaced, since it may still be replaying into it.
@@ -77,7 +80,7 @@ type role struct {
 func NewHost(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs, peers *health.Table, listeners *Listeners, limits dedup.Limits) *Host {
 	h := &Host{Endpoint: e, incarnation: incarnation, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
 	h.listeners, h.mailboxes, h.InlineBytes, h.OnWake = listeners, map[string]*mailbox{}, InlineBytes, func(*virtuallog.Log) {}
-	h.sequenced = map[string]*virtuallog.Log{}
+	h.sequenced, h.MinCompressed = map[string]*virtuallog.Log{}, DefaultMinCompressed
 	h.Quotas = metering.New(e, incarnation, logs, peers)
 	h.Quotas.OnMeter, h.equalShare = h.startMetering, logs.Store.EqualShare
 	logs.OnChange(h.arrange)

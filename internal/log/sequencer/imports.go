@@ -4,10 +4,8 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
-	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
@@ -61,14 +59,6 @@ func (s *Sequencer) Copy() *dedup.Copy {
 	c := s.committed.Copy
 	c.Source.Complete = max(c.Source.Complete, s.complete)
 	return &c
-}
-
-// branch is the [dedup.Draft.Branch] of a log. It is zero while the cluster may have a node that would not apply it.
-func (h *Host) branch(log *virtuallog.Log) uint64 {
-	if h.logs.Store.ClusterVersion() < version.V3 {
-		return 0
-	}
-	return log.Chain.ID
 }
 
 // recordCopy has a segment that is about to begin say how far the log has copied its source, and whether it has been promoted.

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -27,39 +26,9 @@ type submission struct {
 	// turn orders the queue. See [inbox.enqueue].
 	turn    int
 	records []batch.Record // not yet decided
+	bytes   int            // the sum of their MaxSize
 	answers []dedup.Answer
 	reply   func([]dedup.Answer, error)
-}
-
-// A scratch is the room for one submission's records and answers.
-type scratch struct {
-	records []batch.Record
-	answers []dedup.Answer
-}
-
-// scratches keeps the room of submissions that have been answered, by the power of two that it holds.
-// In one list, the large ones that a handover leaves behind would crowd out the rest.
-type scratches [bits.UintSize][]scratch
-
-// maxIdleRecords bounds the room that is kept of each size, to about a megabyte.
-const maxIdleRecords = 6 << 10
-
-func (s *scratches) take(records int) scratch {
-	class := bits.Len(uint(max(records, 1) - 1))
-	last := len(s[class]) - 1
-	if last < 0 {
-		return scratch{make([]batch.Record, records, 1<<class), make([]dedup.Answer, 0, 1<<class)}
-	}
-	room := s[class][last]
-	s[class] = slices.Delete(s[class], last, last+1)
-	return scratch{room.records[:records], room.answers}
-}
-
-func (s *scratches) put(room scratch) {
-	if class := bits.TrailingZeros(uint(cap(room.records))); (len(s[class])+1)<<class <= maxIdleRecords {
-		clear(room.records)
-		s[class] = append(s[class], room)
-	}
 }
 
 // submit queues a gateway's records for the next batch, if they are the next of its stream. The reply waits for their commit.
@@ -97,7 +66,7 @@ func (in *inbox) enqueue(sub *submission) {
 	at := 0
 	for i, before := range slices.Backward(in.queue) {
 		if before.sender == sub.sender {
-			at, sub.turn = i+1, before.turn+size(before.records)
+			at, sub.turn = i+1, before.turn+before.bytes
 			break
 		} else if i == 0 {
 			sub.turn = before.turn // The first may be partly in a batch, and stays first.
@@ -106,14 +75,7 @@ func (in *inbox) enqueue(sub *submission) {
 	for at < len(in.queue) && in.queue[at].turn <= sub.turn {
 		at++
 	}
-	in.queue, in.queuedBytes = slices.Insert(in.queue, at, sub), in.queuedBytes+size(sub.records)
-}
-
-func size(records []batch.Record) (n int) {
-	for i := range records {
-		n += records[i].MaxSize()
-	}
-	return n
+	in.queue, in.queuedBytes = slices.Insert(in.queue, at, sub), in.queuedBytes+sub.bytes
 }
 
 func everything(*submission) bool { return true }
@@ -124,7 +86,7 @@ func (s *Sequencer) abandon(doomed func(*submission) bool, err error) {
 		if !doomed(sub) {
 			return false
 		}
-		s.queuedBytes -= size(sub.records)
+		s.queuedBytes -= sub.bytes
 		sub.reply(nil, err)
 		return true
 	})

@@ -11,7 +11,7 @@ import (
 func TestGatewaysTakeTurnsAndEachKeepsItsOrder(t *testing.T) {
 	var in inbox
 	for i, sender := range []uint64{1, 1, 1, 1, 2, 2, 3} {
-		in.enqueue(&submission{sender: sender, records: []batch.Record{{Sequence: uint64(i), Entries: make([]byte, 1000)}}})
+		in.enqueue(&submission{sender: sender, records: []batch.Record{{Sequence: uint64(i)}}, bytes: 1000})
 	}
 	var order []uint64
 	for _, sub := range in.queue {

@@ -32,6 +32,7 @@ func (s *Sequencer) admitter(now time.Time) func(batch.Record) uint64 {
 func (s *Sequencer) measure() {
 	if m := s.meter(); m != nil {
 		to, checkpoint := s.next, s.checkpointBytes-uint64(len(s.unwritten))
+		to.Bytes, to.Offset = to.Bytes+uint64(s.stagedBytes), to.Offset+loglet.Offset(s.staged.Len())
 		to.Bytes -= min(to.Bytes, checkpoint)
 		to.Offset -= min(to.Offset, loglet.Offset(checkpoint/partBytes))
 		m.Measure(s.Segment, s.Segment.Footprint(to))
@@ -61,6 +62,11 @@ func (s *Sequencer) HasStoredQuota() bool { return s.meter().SegmentLimit() > 0 
 func (s *Sequencer) fillsQuota(e batch.Boundary) bool {
 	limit := s.meter().SegmentLimit()
 	return limit > 0 && s.Segment.Footprint(e) >= max(limit, 64<<10, 4*(s.descriptionBytes+s.checkpointBytes))
+}
+
+// mayLeaveUnwritten reports whether a cut that has no record to write may do without a batch.
+func (s *Sequencer) mayLeaveUnwritten(now time.Time) bool {
+	return s.is(Open) && (s.draft.Admit != nil || s.importing()) && !s.tableNeedsTick(now, s.lastTick)
 }
 
 // tableNeedsTick reports whether the cut that is being made must be written although it has only a tick.

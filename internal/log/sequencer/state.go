@@ -224,7 +224,7 @@ func (s *Sequencer) endAppends(err error) {
 		s.dedupState.draft = nil
 	}
 	s.queue = slices.Concat(s.decided.Items(), s.queue)
-	s.flights, s.decided = fifo.Queue[flight]{}, fifo.Queue[*submission]{}
+	s.flights, s.stage, s.decided = fifo.Queue[flight]{}, stage{}, fifo.Queue[*submission]{}
 	s.abandon(everything, err)
 	s.host.notify(s.log)
 }

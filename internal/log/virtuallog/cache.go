@@ -18,9 +18,10 @@ const (
 	cacheBytes = 128 << 20
 	// What is read for followers that are far behind has room of its own, or a fast replay would flush out the tail.
 	historyBytes = 64 << 20
-	// Beyond restingBytes, a batch is kept only for cacheTime.
+	// Beyond restingBytes, a batch is kept only for cacheTime. A stripe server has only its part of the
+	// log, so its room lasts for seconds, and readers that are further apart than this each fetch their own.
 	restingBytes = 16 << 20
-	cacheTime    = 2 * time.Second
+	cacheTime    = 8 * time.Second
 	// cacheOverhead is what a batch costs the cache beyond its bytes.
 	cacheOverhead = 256
 	// recentBatches is how near the end of the log a read must be to be shared, unless it follows.

@@ -3,7 +3,6 @@ package virtuallog
 import (
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -56,9 +55,6 @@ func (d demand) slots() loglet.Slots { return d.now | d.before }
 // follow keeps the subscriptions up for a reader near the tail.
 func (l *Log) follow(commits, batches loglet.Slots) {
 	if l.Deleted {
-		return
-	} else if l.logs.Store.ClusterVersion() < version.V2 {
-		l.Poll()
 		return
 	}
 	f, now := &l.following, l.logs.Now()

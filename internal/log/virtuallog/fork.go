@@ -65,7 +65,7 @@ func (l *Log) SourceSegmentBefore(t *loop.Task, p batch.Position) (uint64, error
 	if err != nil {
 		return 0, err
 	}
-	for r := range b.Records() {
+	for r := range b.Heads().Records() {
 		if run := r.Imported(); r.Verdict == batch.Import && run.Position < p && p <= run.Position+batch.Position(r.Count) {
 			return run.Segment, nil
 		}

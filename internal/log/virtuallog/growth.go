@@ -39,6 +39,9 @@ func (l *Log) measureGrowth() {
 	g.to, g.at = l.commitPoint.Position, l.logs.Now()
 }
 
+// Growth is how many bytes a second the log has lately gained, as far as this node's readers have shown it.
+func (l *Log) Growth() float64 { return l.growth.rate }
+
 // CatchingUp reports whether a follower is so far behind that it reads as history does, with a claim. It is at a position, and its last entry had a time.
 func (l *Log) CatchingUp(p batch.Position, last batch.Time) bool {
 	return l.commitPoint.Time.UTC().Sub(last.UTC()) > catchUpTime && l.BytesAfter(p) > catchUpBytes

@@ -53,7 +53,7 @@ func (l *Log) findOffset(t *loop.Task, s *chain.Segment, q loglet.Query) (loglet
 	if errors.Is(err, loglet.ErrOverloaded) {
 		return 0, overloaded(l)
 	}
-	if piece, unsound := batch.CheckExcerpt(e, s.ID, q); err == nil && unsound == nil && piece.Count == 1 {
+	if _, unsound := batch.CheckExcerpt(e, s.ID, q); err == nil && unsound == nil {
 		return e.Next - 1, nil
 	}
 	_, before, err := l.search(t, s.Number, byPosition, q.From, q.Class)

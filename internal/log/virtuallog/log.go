@@ -107,8 +107,10 @@ func (l *Log) Publish(segment uint64, commitPoint batch.Boundary) {
 // Keep copies batches of the segment with that ID into the node's cache. The caller has checked them.
 func (l *Log) Keep(segment uint64, batches ...batch.Batch) {
 	for _, b := range batches {
-		if !l.logs.cache.has(segment, b.Start().Offset) {
-			p := pack(b)
+		if l.logs.cache.has(segment, b.Start().Offset) {
+			continue
+		}
+		if p, err := pack(b); err == nil { // Otherwise whoever reads the batch gets the error.
 			l.logs.cache.add(segment, p, loglet.Follow)
 			p.Buffer.Release()
 		}

@@ -61,6 +61,10 @@ type Reading struct {
 	Stripe bool
 	// Share, if set, is the only stripes that it wants. It then ends with the segment that holds its first entry.
 	Share stripe.Share
+	// Filter, if set, lets it leave out batches that have none of these tags. It is for the caller to choose among the entries.
+	Filter Filter
+	// Frames is set if it takes whole batches that are compressed as they are. See expand.go.
+	Frames bool
 	// Client takes turns with the log's other clients where memory is short.
 	Client quota.Client
 	// Evict, if set, ends the read of a client that has stalled with memory that others need.
@@ -77,6 +81,7 @@ type span struct {
 	follows     bool // its reader does, however far behind it is
 	catchesUp   bool
 	reservation *reservation
+	cacheKey    uint64 // its segment's, when it was planned
 	// Once it is ready it has an error, or a reference to each of its first parcels.
 	ready   bool
 	parcels []*Parcel
@@ -99,6 +104,8 @@ type scan struct {
 	out   []*span        // in order, from the reader's place to next
 	next  ReadPosition
 	ahead int // how many spans it may have out beyond the first
+
+	sifted sifting // if it is filtered
 
 	spare   *reservation // of the span that it has just finished, until fill uses or releases it
 	loaded  loop.Signal
@@ -217,7 +224,7 @@ func (s *scan) join() {
 		}
 		first.parcels = append(first.parcels, next.parcels...)
 		first.from.Offset, first.to = next.from.Offset+loglet.Offset(len(next.parcels)), next.to
-		first.reservation.resize(size(first.parcels))
+		first.reservation.resize(s.held(first.parcels))
 		next.reservation.release()
 		s.out = slices.Delete(s.out, 1, 2)
 	}
@@ -232,7 +239,18 @@ func (s *scan) hand(t *loop.Task, yield func([]*Parcel, ReadPosition, error) boo
 			s.forget(1)
 		})()
 	}
-	first.reservation.send(func() { more = yield(first.parcels, first.from, nil) })
+	more = true
+	for rest := first.parcels; more && len(rest) > 0; {
+		page, expanded, err := s.nextPage(t, first, rest)
+		if err != nil {
+			yield(nil, first.from, err)
+			return false
+		}
+		first.reservation.send(func() { more = yield(page, first.from, nil) })
+		if rest = rest[len(page):]; expanded {
+			release(page)
+		}
+	}
 	return more
 }
 
@@ -263,7 +281,7 @@ func (s *scan) fill(t *loop.Task) error {
 		if at >= s.To && len(s.out) > 0 || s.Share.Batches > 0 && held >= shareAhead {
 			return nil
 		}
-		sp, err := s.plan(at)
+		sp, err := s.plan(t, at)
 		if sp == nil {
 			return err
 		}
@@ -296,7 +314,7 @@ func (s *scan) releaseSpare() {
 }
 
 // plan returns the next span that is known to be committed, if there is one. It begins at about that position.
-func (s *scan) plan(at batch.Position) (*span, error) {
+func (s *scan) plan(t *loop.Task, at batch.Position) (*span, error) {
 	for ; s.next.Segment < s.until && s.next.Segment <= s.Chain.Open().Number; s.next = (ReadPosition{Segment: s.next.Segment + 1}) {
 		segment, err := s.segment(s.next.Segment)
 		if err != nil {
@@ -315,6 +333,13 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 			from, to := s.Share.Next(uint64(s.next.Offset))
 			s.next.Offset, last = loglet.Offset(from), min(last, loglet.Offset(to))
 		}
+		if s.Filter != nil && s.Share.Batches == 0 && s.next.Offset < last { // What a share leaves out is taken to be in another.
+			if s.mustSift(segment, last) {
+				s.sifted = s.sift(t, segment, loglet.Run{From: s.next.Offset, To: last})
+				return s.plan(t, at) // The chain may have changed meanwhile, and may no longer have the segment.
+			}
+			last = s.skip(segment, last)
+		}
 		if s.next.Offset < last {
 			usual, bytes := s.shape(segment), uint64(spanBytes)
 			behind := !s.critical && !s.recent(s.next) && s.CatchingUp(s.at, s.time)
@@ -323,7 +348,7 @@ func (s *scan) plan(at batch.Position) (*span, error) {
 			}
 			n := min(uint64(last-s.next.Offset), spanBatches, bytes/usual.bytes+1, uint64(max(s.To, at+1)-at-1)/usual.entries+1)
 			sp := &span{from: s.next, to: s.next.Offset + loglet.Offset(n), limit: int(2 * n * usual.bytes), entries: n * usual.entries, follows: s.Follow, catchesUp: behind && s.mayClaim()}
-			if !s.critical {
+			if sp.cacheKey = cacheKey(segment); !s.critical {
 				sp.class = s.class(segment, at, s.Reading)
 			}
 			return sp, nil
@@ -350,7 +375,7 @@ func (s *scan) start(t *loop.Task, sp *span) {
 	settle := func(parcels []*Parcel, err error) {
 		sp.ready, sp.parcels, sp.err = true, parcels, err
 		if err == nil {
-			sp.reservation.resize(size(parcels))
+			sp.reservation.resize(s.held(parcels))
 		}
 	}
 	if segment, err := s.segment(sp.from.Segment); err == nil && !s.critical {

@@ -82,7 +82,7 @@ func (l *Log) Seek(t *loop.Task, p batch.Position, r Reading, deliver func(batch
 }
 
 // lookUp delivers the wanted entries of the batch that holds a position, and returns the offset
-// after it. But if it can tell that batch's offset without a read, it returns just that.
+// after it. But if it can tell that batch's offset without a read, or must leave the batch to [Log.Read], it returns just that.
 func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading, deliver func(batch.Piece)) (loglet.Offset, error) {
 	pool := &l.logs.pools[lookupPool]
 	if pool.full(l.Chain.ID, r.Client) {
@@ -96,6 +96,9 @@ func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading
 		return 0, err
 	}
 	q := loglet.Query{From: uint64(p), To: uint64(r.To), Length: l.end(s).Offset}
+	if r.Filter != nil { // It wants only the batch's offset.
+		q.To = q.From + 1
+	}
 	q.Priority = loglet.Priority{Class: l.class(s, p, r), Log: l.Chain.ID}
 	e, err := l.logs.find(t, s, q)
 	if errors.Is(err, loglet.ErrOverloaded) {
@@ -109,6 +112,12 @@ func (l *Log) lookUp(t *loop.Task, s *chain.Segment, p batch.Position, r Reading
 		}
 		e = batch.Find(before.Offset, [][]byte{b}, q)
 		piece, _ = batch.ParseExcerpt(e)
+	}
+	if piece.Count == 0 || r.Filter != nil { // The first is a referral. [Log.Admit] has not asked whether a short read may join the others.
+		if l.logs.pools[poolFor(q.Class, false)].full(l.Chain.ID, r.Client) {
+			return 0, overloaded(l)
+		}
+		return e.Next - 1, nil
 	}
 	h.resize(len(e.Entries))
 	h.send(func() { deliver(piece) })

@@ -5,6 +5,7 @@
 //
 //	ID[:2]/ID.v5.000000 ...         parts, each a few megabytes of blocks
 //	ID[:2]/ID.v5.index              where the blocks are; written last, and can be made again from the parts
+//	ID[:2]/ID.f7.tags-000000 ...    which batches have which tags; a scrub makes them again (tags.go)
 //	NAME.kept.CLUSTER               a copy of either that a takeover made, since it was being deleted (keep.go)
 //	NAME.kept.cut-SUM               a copy of a part with batches that were given up, made before a repair wrote over it (fill.go)
 //	owners/LOG                      the cluster that may write and delete the segments of the log with that ID
@@ -13,7 +14,7 @@
 //	owners/probe.ID                 for a moment, to show that all nodes see the same location
 //
 // Format 4 has no "v5." in its names, and gets ID[:2]/ID.digests from its first scrub (digests.go).
-// Format 6 names its parts ID[:2]/ID.f6.000000, so that a build which would misread their records never searches them.
+// Formats 6 and 7 name their parts like ID[:2]/ID.f6.000000, so that a build which would misread their records never searches them.
 // Its index keeps the name of format 5, so that such a build finds the segment, and says that it does not know the format.
 //
 // The objects are a function of the batches and the placement, so two nodes that fill the same
@@ -47,21 +48,23 @@ const (
 	cachedIndexes = 64
 )
 
+// A Cluster is what a store has to know of the cluster that its node is in.
+type Cluster interface {
+	// ClusterVersion decides the format of new placements, which every node must be able to read.
+	ClusterVersion() version.Version
+	// Chains returns the cluster's logs.
+	Chains() []*chain.Chain
+	// MayHaveInherited reports whether a log may have used some archive before this cluster was restored.
+	MayHaveInherited(log uint64, isArchive func(location string) bool) bool
+	// Ancestors names the clusters that this one was restored from. It is called away from the loop.
+	Ancestors() []string
+}
+
 // A Store is one node's way to the archives. It implements [loglet.Store].
 type Store struct {
-	// Inherited, if set, reports whether a log may have used some archive before this cluster was restored.
-	Inherited func(log uint64, isArchive func(location string) bool) bool
-	// Ancestors, if it is set, names the clusters that this one was restored from. It is called away from the loop.
-	Ancestors func() []string
-
-	// Chains, if it is set, returns the cluster's logs.
-	Chains func() []*chain.Chain
-
-	// ClusterVersion, if it is set, decides the format of new placements. Otherwise they get the newest.
-	ClusterVersion func() version.Version
-
 	loop    *loop.Loop
 	cluster string
+	known   Cluster
 	blobs   map[string]blob.Store // by location
 	indexes map[indexKey]index
 	cached  []indexKey // oldest first
@@ -82,8 +85,8 @@ type indexKey struct {
 var _ loglet.Store = (*Store)(nil)
 
 // New returns the store of a node in the cluster with that ID.
-func New(l *loop.Loop, cluster string) *Store {
-	return &Store{loop: l, cluster: cluster, blobs: map[string]blob.Store{}, indexes: map[indexKey]index{}}
+func New(l *loop.Loop, id string, cluster Cluster) *Store {
+	return &Store{loop: l, cluster: id, known: cluster, blobs: map[string]blob.Store{}, indexes: map[indexKey]index{}}
 }
 
 // prefix begins the names of all of a placement's objects, in any format.
@@ -92,6 +95,8 @@ func prefix(p loglet.Placement) string { return fmt.Sprintf("%02x/%016x.", p.ID>
 // stem adds the format, which a restore must know even if the index is gone and the parts are damaged.
 func stem(p loglet.Placement) string {
 	switch a := chain.ArchivedOf(p); {
+	case a.Columns:
+		return prefix(p) + "f7."
 	case a.Wide:
 		return prefix(p) + "f6."
 	case a.Stamped:
@@ -123,11 +128,8 @@ func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
 
 // PlaceLog implements [chain.Archive].
 func (s *Store) PlaceLog(log uint64, to chain.Destination) (loglet.Placement, error) {
-	v := version.Newest
-	if s.ClusterVersion != nil {
-		v = s.ClusterVersion()
-	}
-	p := chain.Archived{Log: log, Mirror: to.Mirror, Stamped: v >= version.V2, Wide: v >= version.V3}.At(s.loop.NewID(), to.Location)
+	v := s.known.ClusterVersion()
+	p := chain.Archived{Log: log, Mirror: to.Mirror, Stamped: v >= version.V2, Wide: v >= version.V3, Columns: v >= version.V4}.At(s.loop.NewID(), to.Location)
 	for _, site := range chain.Sites(p) {
 		if len(site.Location) > maxLocation {
 			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive's URL has at most %d bytes", maxLocation)

@@ -14,6 +14,7 @@ import (
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/blob/blobtest"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loglet/loglettest"
@@ -25,7 +26,7 @@ func startNode(t *testing.T) loglettest.Node { return startNodeOf(t, "live") }
 func startNodeOf(t *testing.T, cluster string) loglettest.Node {
 	l := loop.Start()
 	t.Cleanup(l.Stop)
-	return loglettest.Node{Loop: l, Store: archive.New(l.Loop, cluster)}
+	return loglettest.Node{Loop: l, Store: archive.New(l.Loop, cluster, archivetest.Cluster{})}
 }
 
 func TestConformance(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -33,7 +34,7 @@ func (s *Store) fillSite(t *loop.Task, site loglet.Placement, length loglet.Offs
 	if err != nil {
 		return err
 	}
-	sums, flaw := check(t, blobs, site, length)
+	sums, flaw := check(t, &tagger{blobs: blobs, site: site, length: length, mayWrite: func(t *loop.Task) error { return s.Claim(t, site, "") }})
 	if flaw != nil && !lasting(flaw) {
 		return classify(flaw)
 	}
@@ -62,7 +63,7 @@ func (s *Store) fillSite(t *loop.Task, site loglet.Placement, length loglet.Offs
 	return err
 }
 
-// Confirm makes a placement durable at its one location. A Fill that finds every object there writes nothing, and the last Put may have failed at its sync.
+// Confirm implements [chain.Archive]. A Fill that finds every object there writes nothing, and the last Put may have failed at its sync.
 func (s *Store) Confirm(t *loop.Task, site loglet.Placement) error {
 	blobs, err := s.open(t, site)
 	if err != nil {
@@ -75,12 +76,17 @@ func (s *Store) Confirm(t *loop.Task, site loglet.Placement) error {
 }
 
 // check reads every block below length, against an index that is fetched for the purpose. In format 4 it returns the batches' digests.
-func check(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.Offset) (sums digests, _ error) {
+// It mends the index of tags as it goes.
+func check(t *loop.Task, tags *tagger) (sums digests, _ error) {
+	blobs, site, length := tags.blobs, tags.site, tags.length
 	x, err := fetchIndex(t, blobs, site)
 	for at := loglet.Offset(0); err == nil && at < length; {
 		var batches [][]byte
 		batches, err = readBlocks(t, blobs, site, x, loglet.Range{From: at, To: length, Limit: maxRead})
-		at += loglet.Offset(len(batches))
+		for _, b := range batches {
+			_ = tags.add(t, at, b) // A location may be read-only or full, and the segment is intact.
+			at++
+		}
 		if before := sums; err == nil && !chain.ArchivedOf(site).Stamped {
 			sums, err = fetch(t, readPatience, func(context.Context) (digests, error) { return before.with(batches...), nil })
 		}
@@ -115,13 +121,17 @@ func write(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.
 			return blobs.Put(ctx, name, bytes.NewReader(bytes.Join(pieces, nil)))
 		})
 	}
-	l := layout{stamp: stampOf(site)}
+	l, tags := layout{stamp: stampOf(site)}, tagger{blobs: blobs, site: site, length: length}
 	for l.next < length {
 		batches, err := source(t, l.next, length)
 		if err != nil {
 			return err
 		}
 		for _, b := range batches {
+			// In an older format, a read by tag would pass over the batch.
+			if header, ok := batch.Header(b); ok && header.InColumns() && !chain.ArchivedOf(site).Columns {
+				return fmt.Errorf("batch %d has tags or is compressed, which %s in %s is too old a format for", l.next, indexName(site), site.Location)
+			}
 			if n, part := l.add(b, l.next+1 == length); part != nil {
 				if l.next == length {
 					if err := keepCutOff(t, blobs, site, n, length); err != nil {
@@ -132,7 +142,10 @@ func write(t *loop.Task, blobs blob.Store, site loglet.Placement, length loglet.
 					return err
 				}
 			}
+			if err := tags.add(t, l.next-1, b); err != nil {
+				return err
+			}
 		}
 	}
-	return put(indexName(site), [][]byte{l.index.encode(site)})
+	return put(indexName(site), [][]byte{l.index.encode(site, !tags.tagged)})
 }

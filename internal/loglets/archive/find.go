@@ -25,7 +25,7 @@ type row struct {
 	Offset         loglet.Offset
 	// Position is where it begins in its block.
 	Position, Size, Sum uint32
-	// Rest is that of the section, or wholeBatches.
+	// Rest is that of the section, or wholeBatches or inColumns.
 	Rest int32
 	// A section has its batch's time, and the attributes of its first entry.
 	BatchSize                     uint32
@@ -39,7 +39,8 @@ func (r row) section() batch.Section {
 	}}
 }
 
-const wholeBatches = -1
+// A row that is inColumns stands for all of a large batch in that format, which has no sections. It has no size or sum.
+const wholeBatches, inColumns = -1, -2
 
 // A directory lists the rows of one block, in order.
 type directory []row
@@ -52,7 +53,12 @@ func (d *directory) add(position uint32, raw []byte, stored [][]byte) {
 	}
 	r := row{First: uint64(header.Start().Position), Segment: header.Segment(), Offset: header.Start().Offset, Position: position, Rest: wholeBatches}
 	size := uint32(4 + len(raw))
-	if size > sectionBytes {
+	if size > sectionBytes && header.InColumns() {
+		if r.Rest = inColumns; header.End().Position > header.Start().Position {
+			*d = append(*d, r)
+		}
+		return
+	} else if size > sectionBytes {
 		for s := range batch.Sections(raw, sectionBytes) {
 			r.First, r.Rest = uint64(s.First), int32(s.Rest)
 			r.BatchSize, r.BatchStart, r.Fence, r.Generation, r.Time = uint32(s.BatchSize), uint64(s.BatchStart), s.Fence, s.Generation, header.Time()
@@ -142,6 +148,11 @@ func findIn(block entry, stamp stamp, q loglet.Query, get func(position, size ui
 		return loglet.Excerpt{}, fmt.Errorf("no batch has position %d", q.From)
 	}
 	first, last := rows[0], rows[len(rows)-1]
+	if first.Rest == inColumns {
+		e := batch.Referral(first.Segment, first.Offset, q)
+		e.Next = first.Offset + 1
+		return e, nil
+	}
 	if data, err = get(first.Position, last.Position+last.Size-first.Position); err != nil {
 		return loglet.Excerpt{}, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/blob"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -55,7 +56,7 @@ func TestAnEntryIsFoundForLittleMoreThanItsOwnBytesAndNeverDamaged(t *testing.T)
 	}
 
 	looptest.Run(t, func(task *loop.Task) {
-		dir, s := t.TempDir(), New(task.Loop, "cluster")
+		dir, s := t.TempDir(), New(task.Loop, "cluster", archivetest.Cluster{})
 		p, err := s.Place(loglet.Request{Location: (&url.URL{Scheme: "file", Path: dir}).String()})
 		require.NoError(t, err)
 		require.NoError(t, s.Fill(task, p, at.Offset, func(_ *loop.Task, from, _ loglet.Offset) ([][]byte, error) { return batches[from:], nil }))

@@ -21,11 +21,12 @@ import (
 //
 // That is format 5, whose batches are stamped (stamp.go). Format 4 has neither the stamps nor the placement's ID.
 // Format 6 is laid out as format 5, but its batches may hold the records and checkpoints of cluster version 3.
+// Format 7 may hold batches in columns too, and has rows for them in its directories. Its index ends with one more byte if no batch has a tag.
 const (
 	blockBytes = 256 << 10
 	partBytes  = 8 << 20
 
-	unstampedFormat, stampedFormat, wideFormat = 4, 5, 6
+	unstampedFormat, stampedFormat, wideFormat, columnFormat = 4, 5, 6, 7
 )
 
 var (
@@ -53,6 +54,8 @@ type index []entry
 // indexHead is what lies between an index's checksum and its entries.
 func indexHead(p loglet.Placement) []byte {
 	switch a := chain.ArchivedOf(p); {
+	case a.Columns:
+		return le.AppendUint64(le.AppendUint32(nil, columnFormat), p.ID)
 	case a.Wide:
 		return le.AppendUint64(le.AppendUint32(nil, wideFormat), p.ID)
 	case a.Stamped:
@@ -61,18 +64,27 @@ func indexHead(p loglet.Placement) []byte {
 	return le.AppendUint32(nil, unstampedFormat)
 }
 
-func (x index) encode(p loglet.Placement) []byte {
+func (x index) encode(p loglet.Placement, untagged bool) []byte {
 	b, _ := binary.Append(append(make([]byte, 4), indexHead(p)...), le, []entry(x)) // Entries have a fixed size.
+	if untagged && chain.ArchivedOf(p).Columns {
+		b = append(b, 1)
+	}
 	le.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
 	return b
+}
+
+// saysUntagged reports whether an index is intact, and says that no batch has a tag.
+func saysUntagged(p loglet.Placement, b []byte) bool {
+	x, err := decodeIndex(p, b)
+	return err == nil && bytes.Equal(b, x.encode(p, true))
 }
 
 func decodeIndex(p loglet.Placement, b []byte) (index, error) {
 	if len(b) < 8 || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
 		return nil, fmt.Errorf("an archive's index fails its checksum: %w", chain.ErrDamagedObject)
 	}
-	if v := le.Uint32(b[4:]); v < unstampedFormat || v > wideFormat {
-		return nil, fmt.Errorf("%w: it is %d, and this version knows %d to %d", errFormat, v, unstampedFormat, wideFormat)
+	if v := le.Uint32(b[4:]); v < unstampedFormat || v > columnFormat {
+		return nil, fmt.Errorf("%w: it is %d, and this version knows %d to %d", errFormat, v, unstampedFormat, columnFormat)
 	}
 	entries, own := bytes.CutPrefix(b[4:], indexHead(p))
 	if !own {

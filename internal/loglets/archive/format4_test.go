@@ -8,6 +8,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -19,7 +20,7 @@ func TestFormat4IsReadAndWrittenAsItWasReleased(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
 		released, err := filepath.Abs("testdata/format4")
 		require.NoError(t, err)
-		store := archive.New(task.Loop, "live")
+		store := archive.New(task.Loop, "live", archivetest.Cluster{})
 		listed, err := store.List(task, "file://"+released)
 		require.NoError(t, err)
 		require.Len(t, listed, 1)
@@ -32,7 +33,7 @@ func TestFormat4IsReadAndWrittenAsItWasReleased(t *testing.T) {
 		require.EqualValues(t, 20, last.End().Position)
 
 		dir := t.TempDir()
-		store.ClusterVersion = func() version.Version { return version.V1 }
+		store = archive.New(task.Loop, "live", archivetest.Cluster{Version: version.V1})
 		p, err := store.Place(loglet.Request{Location: "file://" + dir})
 		require.NoError(t, err)
 		require.Equal(t, "0 ", p.Private)

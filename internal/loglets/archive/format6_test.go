@@ -11,6 +11,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/loop/looptest"
@@ -21,8 +22,7 @@ func TestRelease020FindsButCannotReadWhatIsArchivedAtVersion3(t *testing.T) {
 	itsPart, itsIndex := regexp.MustCompile(`/[0-9a-f]{16}\.(v5\.)?\d+$`), regexp.MustCompile(`/[0-9a-f]{16}\.(v5\.)?index$`)
 	looptest.Run(t, func(task *loop.Task) {
 		for v, readable := range map[version.Version]bool{version.V1: true, version.V2: true, version.V3: false} {
-			dir, store := t.TempDir(), archive.New(task.Loop, "live")
-			store.ClusterVersion = func() version.Version { return v }
+			dir, store := t.TempDir(), archive.New(task.Loop, "live", archivetest.Cluster{Version: v})
 			p, err := store.Place(loglet.Request{Location: "file://" + dir})
 			require.NoError(t, err)
 			require.NoError(t, store.Fill(task, p, 1, func(*loop.Task, loglet.Offset, loglet.Offset) ([][]byte, error) {

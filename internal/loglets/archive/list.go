@@ -44,10 +44,12 @@ func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) 
 			if !ok || len(all) > 0 && all[len(all)-1].ID == p.ID {
 				continue
 			}
-			if originalName(object.Name) == indexName(p) { // No part is left whose name tells format 6 from format 5.
-				wide := chain.Archived{Stamped: true, Wide: true}.At(p.ID, location)
-				if _, err := fetchIndex(t, blobs, wide); err == nil {
-					p = wide
+			if originalName(object.Name) == indexName(p) { // No part is left whose name tells a later format from format 5.
+				for _, format := range laterFormats {
+					if _, err := fetchIndex(t, blobs, format.At(p.ID, location)); err == nil {
+						p = format.At(p.ID, location)
+						break
+					}
 				}
 			}
 			all = append(all, p)
@@ -56,11 +58,14 @@ func (s *Store) List(t *loop.Task, location string) ([]loglet.Placement, error) 
 	return all, nil
 }
 
+// laterFormats are those whose index has the name of one in format 5.
+var laterFormats = []chain.Archived{{Stamped: true, Wide: true, Columns: true}, {Stamped: true, Wide: true}}
+
 // placementOf returns the placement of which an object is the index or a part.
 func placementOf(location, name string) (loglet.Placement, bool) {
 	var id uint64
 	if _, err := fmt.Sscanf(name[len("00/"):], "%16x", &id); err == nil {
-		for _, format := range []chain.Archived{{Stamped: true}, {Stamped: true, Wide: true}, {}} {
+		for _, format := range append([]chain.Archived{{Stamped: true}, {}}, laterFormats...) {
 			p := format.At(id, location)
 			if _, isPart := partNumber(p, name); isPart || originalName(name) == indexName(p) {
 				return p, true

@@ -70,7 +70,7 @@ func (s *Store) Claim(t *loop.Task, site loglet.Placement, from string) error {
 // claimable returns the records that a claim has to write, or fails if the log is another cluster's. It writes nothing.
 func (s *Store) claimable(t *loop.Task, blobs blob.Store, site loglet.Placement, from string) ([]string, error) {
 	same := func(location string) bool { return blob.Same(location, site.Location) }
-	inherited := s.Inherited != nil && s.Inherited(chain.ArchivedOf(site).Log, same)
+	inherited := s.known.MayHaveInherited(chain.ArchivedOf(site).Log, same)
 	var lost, taken []string // the records to write
 	err := request(t, readPatience, func(ctx context.Context) error {
 		for _, name := range ownerNames(site) {
@@ -109,7 +109,7 @@ func (s *Store) FindOwner(t *loop.Task, site loglet.Placement) error {
 	return err
 }
 
-// Foreign reports whether a log's part of a location belongs to a cluster that is neither this one nor an ancestor, such as a rehearsal.
+// Foreign implements [lineage.Archive].
 func (s *Store) Foreign(t *loop.Task, site loglet.Placement) (bool, error) {
 	blobs, err := s.open(t, site)
 	if err != nil {
@@ -119,7 +119,7 @@ func (s *Store) Foreign(t *loop.Task, site loglet.Placement) (bool, error) {
 		for _, name := range ownerNames(site) {
 			if owner, err := readOwner(ctx, blobs, name); err != nil || owner != "" {
 				owner = strings.TrimSuffix(owner, chain.DisputedSuffix)
-				return owner != "" && owner != s.cluster && (s.Ancestors == nil || !slices.Contains(s.Ancestors(), owner)), err
+				return owner != "" && owner != s.cluster && !slices.Contains(s.known.Ancestors(), owner), err
 			}
 		}
 		return false, nil

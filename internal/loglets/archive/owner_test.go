@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -47,7 +48,7 @@ func TestNoDeletionOfTheOldOwnerLandsAfterATakeover(t *testing.T) {
 
 func TestALogsPartOfAnArchiveIsForeignUnlessThisClusterOrAnAncestorOwnsIt(t *testing.T) {
 	restored := startNodeOf(t, "restored")
-	restored.Store.(*archive.Store).Ancestors = func() []string { return []string{"old"} }
+	restored.Store = archive.New(restored.Loop.Loop, "restored", archivetest.Cluster{RestoredFrom: []string{"old"}})
 	for owner, want := range map[string]bool{"": false, "restored": false, "old": false, "rehearsal": true} {
 		site := chain.Archived{Log: 7}.At(1, "file://"+t.TempDir())
 		if n := startNodeOf(t, owner); owner != "" {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/internal/loglets/archive"
+	"github.com/switchyard-log/switchyard/internal/loglets/archive/archivetest"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -28,12 +29,13 @@ func inEachFormat(t *testing.T, test func(t *testing.T, a chain.Archived)) {
 	t.Run("format 4", func(t *testing.T) { test(t, chain.Archived{Log: 7}) })
 	t.Run("format 5", func(t *testing.T) { test(t, chain.Archived{Log: 7, Stamped: true}) })
 	t.Run("format 6", func(t *testing.T) { test(t, chain.Archived{Log: 7, Stamped: true, Wide: true}) })
+	t.Run("format 7", func(t *testing.T) { test(t, chain.Archived{Log: 7, Stamped: true, Wide: true, Columns: true}) })
 }
 
 // write archives batches in a directory, and returns the placement and the paths of its objects. The index is the last.
 func write(t *testing.T, task *loop.Task, a chain.Archived, id uint64, dir string, batches [][]byte) (loglet.Placement, []string) {
 	p := a.At(id, "file://"+dir).Of(batch.Batch(batches[0]).Segment())
-	require.NoError(t, archive.New(task.Loop, "live").Fill(task, p, loglet.Offset(len(batches)),
+	require.NoError(t, archive.New(task.Loop, "live", archivetest.Cluster{}).Fill(task, p, loglet.Offset(len(batches)),
 		func(_ *loop.Task, from, to loglet.Offset) ([][]byte, error) { return batches[from:to], nil }))
 	objects, err := filepath.Glob(filepath.Join(dir, "00", fmt.Sprintf("%016x.*", id)))
 	require.NoError(t, err)
@@ -79,7 +81,7 @@ func TestDamageCostsOnlyTheBatchesThatItTouches(t *testing.T) {
 					require.NoError(t, os.WriteFile(name, data, 0o600))
 				}
 
-				store := archive.New(task.Loop, "live")
+				store := archive.New(task.Loop, "live", archivetest.Cluster{})
 				for i, b := range batches {
 					got, err := store.Read(task, p, loglet.Range{From: loglet.Offset(i), To: math.MaxInt64, Limit: 2 * len(b)})
 					require.Equal(t, intact[i], err == nil, "seed %d, batch %d: %v", seed, i, err)
@@ -143,7 +145,7 @@ func TestARestoreIsToldOfASegmentWhoseIndexIsDamagedOrMissing(t *testing.T) {
 		looptest.Run(t, func(task *loop.Task) {
 			p, objects := write(t, task, a, 1, t.TempDir(), segmentOf(rand.New(rand.NewPCG(0, 0)), 400, 3000))
 			requireListed := func(flaw error) {
-				store := archive.New(task.Loop, "restored")
+				store := archive.New(task.Loop, "restored", archivetest.Cluster{})
 				listed, err := store.List(task, p.Location)
 				require.NoError(t, err)
 				require.Len(t, listed, 1)
@@ -183,12 +185,12 @@ func readBesideScrubbedForgery(t *testing.T, a chain.Archived, scrubs int, spoil
 		}
 		p, objects := write(t, task, a, 1, t.TempDir(), batches)
 		for range scrubs {
-			require.NoError(t, archive.New(task.Loop, "live").Fill(task, p, loglet.Offset(len(batches)), nil))
+			require.NoError(t, archive.New(task.Loop, "live", archivetest.Cluster{}).Fill(task, p, loglet.Offset(len(batches)), nil))
 		}
 		part := readFile(t, objects[0])
 		require.NoError(t, os.WriteFile(objects[0], spoil(part, locate(part, batches[4])), 0o600))
 
-		store := archive.New(task.Loop, "live")
+		store := archive.New(task.Loop, "live", archivetest.Cluster{})
 		for i, b := range batches {
 			if got, err := store.Read(task, p, loglet.Range{From: loglet.Offset(i), To: loglet.Offset(i + 1)}); err == nil {
 				require.Equal(t, b, got[0], "batch %d", i)
@@ -242,7 +244,7 @@ func heldBesideForeignBytes(t *testing.T, a chain.Archived, foreign int) (held [
 		require.NoError(t, os.Rename(other[1], own[1]))
 		p.Unproven = !a.Stamped
 		var err error
-		held, err = loglet.Held(task, archive.New(task.Loop, "live"), p, 0)
+		held, err = loglet.Held(task, archive.New(task.Loop, "live", archivetest.Cluster{}), p, 0)
 		require.NoError(t, err)
 	})
 	return held
@@ -270,7 +272,7 @@ func TestAnotherSegmentsObjectsAreNotTakenForAPlacementsOwnInFormat5(t *testing.
 		for i := range own {
 			require.NoError(t, os.Rename(other[i], own[i]))
 		}
-		extent, err := archive.New(task.Loop, "restored").Inspect(task, p.Of(0))
+		extent, err := archive.New(task.Loop, "restored", archivetest.Cluster{}).Inspect(task, p.Of(0))
 		require.ErrorIs(t, err, chain.ErrDamagedObject)
 		require.Zero(t, extent.Tail)
 	})

@@ -13,11 +13,8 @@ import (
 
 // directoriesInUse returns the URLs of the directories in which any log has a segment.
 func (s *Store) directoriesInUse() []string {
-	if s.Chains == nil {
-		return nil
-	}
 	used := map[string]bool{}
-	for _, c := range s.Chains() {
+	for _, c := range s.known.Chains() {
 		for segment := range c.Segments.All() {
 			if p := segment.Placement; p.Protocol == api.ArchiveProtocol {
 				used[p.Location], used[chain.ArchivedOf(p).Mirror] = true, true

@@ -123,7 +123,7 @@ func (p *Part) found(t *loop.Task, last metastore.EtcdCluster) error {
 // only for want of another, so that a cluster of three with one node down can still swap.
 // That is no worse than an initial member which fails just after it was chosen.
 func (p *Part) chooseInitialMembers() (chosen []metastore.Node) {
-	serving := slices.DeleteFunc(p.store.Nodes(), func(n metastore.Node) bool { return n.State != metastore.Serving })
+	serving := slices.DeleteFunc(p.store.StorageNodes(), func(n metastore.Node) bool { return n.State != metastore.Serving })
 	cost := func(n metastore.Node) (cost int) {
 		if p.ineligible(n) {
 			return math.MaxInt

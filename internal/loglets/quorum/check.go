@@ -134,15 +134,11 @@ func (q *Loglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
 // check may be asked of a node that is no member, which then says that the copy is sealed.
 func (r *Replica) check(_ string, req *memberRequest, reply func(*openReply, error)) {
 	answer := &openReply{Sealed: r.state(req.Member).sealed}
-	if r.LatestBoot != nil {
-		for _, m := range req.Members {
-			answer.Boots = append(answer.Boots, r.LatestBoot(m.Node, m.Disk))
-		}
+	for _, m := range req.Members {
+		answer.Boots = append(answer.Boots, r.witness.LatestBoot(m.Node, m.Disk))
 	}
-	if r.Machines != nil {
-		if answer.Machine, answer.Relied = r.Machines(); answer.Sealed {
-			answer.Relied = nil
-		}
+	if answer.Machine, answer.Relied = r.witness.Machines(); answer.Sealed {
+		answer.Relied = nil
 	}
 	reply(answer, nil)
 }

@@ -21,14 +21,14 @@ func TestAMachineThatHasBeenReplacedConfirmsNoCheck(t *testing.T) {
 			}
 		}
 		for _, r := range s.replicas {
-			r.LatestBoot = func(string, uint64) uint64 { return 1 }
+			r.witness = bootWitness{r.witness, map[string]uint64{"a": 1, "b": 1, "c": 1}}
 		}
 		assert.ErrorIs(t, s.caller.CheckOpen(s.Task, p), loglet.ErrUnwitnessed)
 
 		reached["d"] = true
 		assert.NoError(t, s.caller.CheckOpen(s.Task, p))
 
-		s.replicas[3].LatestBoot = func(node string, _ uint64) uint64 { return map[string]uint64{"a": 1, "c": 2}[node] }
+		s.replicas[3].witness = bootWitness{s.replicas[3].witness, map[string]uint64{"a": 1, "c": 2}}
 		assert.ErrorContains(t, s.caller.CheckOpen(s.Task, p), "has been started on another machine")
 	})
 }
@@ -45,10 +45,25 @@ func TestACopyOfAWitnessConfirmsNoCheck(t *testing.T) {
 		}
 		machines := []uint32{1, 2, 3, 4, 5}
 		for i, r := range s.replicas {
-			r.Machines = func() (uint32, []uint32) { return machines[i], machines }
+			r.witness = machineWitness{r.witness, machines[i], machines}
 		}
 		assert.NoError(t, s.caller.CheckOpen(s.Task, p))
-		s.replicas[3].Machines = func() (uint32, []uint32) { return 6, machines }
+		s.replicas[3].witness = machineWitness{s.replicas[3].witness, 6, machines}
 		assert.ErrorIs(t, s.caller.CheckOpen(s.Task, p), loglet.ErrUnwitnessed)
 	})
 }
+
+type bootWitness struct {
+	Witness
+	boots map[string]uint64
+}
+
+func (w bootWitness) LatestBoot(node string, _ uint64) uint64 { return w.boots[node] }
+
+type machineWitness struct {
+	Witness
+	own    uint32
+	relied []uint32
+}
+
+func (w machineWitness) Machines() (uint32, []uint32) { return w.own, w.relied }

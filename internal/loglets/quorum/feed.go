@@ -63,12 +63,15 @@ func (q *Loglet) Feed(p loglet.Placement, slots loglet.Slots, deliver func(logle
 	}
 	q.feeds[p.ID] = &feed{source, deliver, q.endpoint.After(loglet.FeedLease, func() { delete(q.feeds, p.ID) }), due, slots}
 	subscribeMethod.Tell(q.endpoint, source.Node, &subscribeRequest{source, p.ID, slots})
+	if p.Holder != nil && p.Holder.Node == q.endpoint.Name { // The source leaves out what this node is sent to hold.
+		subscribeMethod.Tell(q.endpoint, p.Holder.Node, &subscribeRequest{*p.Holder, p.ID, slots})
+	}
 }
 
 func (q *Loglet) fed(from string, req *feedRequest, _ func(*rpc.Nothing, error)) {
 	defer req.Refs.Release()
 	if f := q.feeds[req.Placement]; f != nil && len(req.Blobs) == 1 {
-		if from == f.source.Node {
+		if from == f.source.Node || from == q.endpoint.Name {
 			f.due[req.Offset%loglet.SlotCount] = req.Offset + loglet.SlotCount
 		}
 		f.deliver(req.Offset, req.Blobs[0])
@@ -104,6 +107,9 @@ func (r *Replica) subscribe(from string, req *subscribeRequest, _ func(*rpc.Noth
 func (r *Replica) feed(c *copyState, req *writeRequest) {
 	for i := range c.subscribers {
 		s := &c.subscribers[i]
+		if req.Bare && c.company != nil && c.company.Holder == s.node {
+			continue
+		}
 		for j, batch := range req.Blobs {
 			offset := req.From + loglet.Offset(j)
 			if !s.Slots.Has(offset) || s.credit <= 0 || r.endpoint.Now().After(s.until) {

@@ -81,7 +81,25 @@ func (q *Loglet) Held(t *loop.Task, p loglet.Placement, _ loglet.Offset) (held [
 		}
 		return q.onlySlow(m.Node, err)
 	})
-	return held, err
+	reply, silent := q.askHolder(t, p)
+	if reply != nil {
+		for _, r := range reply.Stored {
+			held = append(held, loglet.Span(r))
+		}
+	}
+	return held, errors.Join(err, silent)
+}
+
+// askHolder returns what a placement's holder has, or nil. It fails if the holder is only slow to answer.
+func (q *Loglet) askHolder(t *loop.Task, p loglet.Placement) (*storedReply, error) {
+	if p.Holder == nil || q.peers.Get(p.Holder.Node).Down {
+		return nil, nil
+	}
+	reply, err := heldMethod.Call(t, q.endpoint, p.Holder.Node, &memberRequest{Member: *p.Holder}, q.writeTimeout())
+	if err != nil {
+		return nil, q.onlySlow(p.Holder.Node, err)
+	}
+	return reply, nil
 }
 
 // onlySlow returns an error if a question to a node has failed, and the node may answer the next.

@@ -50,6 +50,7 @@ func (a *appender) admit() {
 			return
 		}
 		b.appended = a.endpoint.Now() // The wait is no part of the majority's latency.
+		a.chooseRule(b)
 		a.released++
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch/vouchtest"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
@@ -55,7 +56,7 @@ func (s *stage) boot(name string, fs *memfs.FS) (incarnation uint64) {
 		s.t.Fatal(err)
 	}
 	r := &Replica{Incarnation: s.NewID(), Store: store}
-	r.Serve(s.Join(name))
+	r.Serve(s.Join(name), vouchtest.Trusting{})
 	s.disks[name], s.stores[name] = fs, store
 	return r.Incarnation
 }

@@ -45,7 +45,14 @@ func (q *Loglet) ReadLent(t *loop.Task, p loglet.Placement, r loglet.Range) ([][
 	if r.Class == loglet.Follow {
 		q.noteMissed(p, r.From)
 	}
-	return q.readAny(t, method, p.Members, r)
+	batches, refs, err := q.readAny(t, method, p.Members, r)
+	// A seal gives the members what only the holder has. But where none can decide, as before an accepted loss, it must be read there.
+	if err != nil && p.Holder != nil && !errors.Is(err, loglet.ErrOverloaded) && !q.peers.Get(p.Holder.Node).Down {
+		if batches, refs, failure := q.readAny(t, readHeldMethod, []loglet.Member{*p.Holder}, r); failure == nil {
+			return batches, refs, nil
+		}
+	}
+	return batches, refs, err
 }
 
 // readAny returns the first answer of any member.

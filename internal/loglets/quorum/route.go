@@ -50,7 +50,6 @@ type relayState struct {
 	demoted time.Time
 	// Until directUntil it is left out of the path, and gets its batches from the appender.
 	directUntil time.Time
-	trend       trend
 }
 
 // route sends a batch to the members whose next it is.
@@ -62,7 +61,7 @@ func (a *appender) route(b *outgoing) {
 	for _, s := range a.streams {
 		switch {
 		case s.err != nil || s.sent != b.offset:
-		case b.relayed && s.member.Node != a.endpoint.Name && !b.appended.Before(s.directUntil):
+		case b.fanout < toAll && s.member.Node != a.endpoint.Name && !b.appended.Before(s.directUntil):
 			path = append(path, s)
 			if a.peers.Get(s.member.Node).Absent() {
 				s.demoted = a.endpoint.Now()
@@ -76,6 +75,7 @@ func (a *appender) route(b *outgoing) {
 	if first := slices.IndexFunc(path, (*stream).hasRoom); first >= 0 {
 		a.send(b, slices.Concat(path[first:], path[:first])...)
 	}
+	a.offer(b)
 }
 
 // heavy counts a batch towards the load, and reports whether that is now worth relaying. At a light
@@ -131,7 +131,6 @@ func (a *appender) acknowledged(s *stream, appended time.Time) {
 func (s *stream) travelled(took time.Duration) {
 	s.fastest = min(s.fastest, took)
 	s.queued += (took - s.fastest - s.queued) / 8
-	s.trend.note(took - s.fastest)
 }
 
 // queuedAt returns how long batches have lately queued on the link of a path's ith member, as far as that can be told. See package headroom.

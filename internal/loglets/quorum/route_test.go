@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch/vouchtest"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
@@ -28,7 +29,8 @@ type relayStage struct {
 	appender  *appender
 	replicas  []*Replica
 	// link, if set, is given each frame in place of the network.
-	link func(from, to string, f rpc.Frame, deliver func())
+	link    func(from, to string, f rpc.Frame, deliver func())
+	network *rpctest.Network
 	// free is when each slow member will have been given all that it was sent.
 	free map[string]time.Time
 
@@ -43,6 +45,7 @@ const heavyBatch = 64 << 10
 func relayScenario(t *testing.T, replicas int, body func(*relayStage)) {
 	looptest.Run(t, func(task *loop.Task) {
 		s, network := &relayStage{Task: task, t: t, batches: map[string]int{}}, rpctest.New(task.Loop)
+		s.network = network
 		network.Intercept = func(from, to string, f rpc.Frame, deliver func()) {
 			s.batches[from+">"+to] += len(f.Blobs)
 			if s.link == nil {
@@ -56,7 +59,7 @@ func relayScenario(t *testing.T, replicas int, body func(*relayStage)) {
 			store, err := disk.Open(s.Loop, memfs.New(), memfs.SmallOptions())
 			assert.NoError(t, err)
 			e, r := network.Join(name), &Replica{Incarnation: s.NewID(), Store: store}
-			r.Serve(e)
+			r.Serve(e, vouchtest.Trusting{})
 			s.replicas = append(s.replicas, r)
 			table := health.New(e, func() health.Report { return health.Report{Incarnation: r.Incarnation} })
 			if table.SetNodes(names); name == "a" {
@@ -67,7 +70,7 @@ func relayScenario(t *testing.T, replicas int, body func(*relayStage)) {
 		assert.NoError(t, s.caller.Prepare(task, s.placement))
 		s.Sleep(time.Millisecond)
 		s.appender = s.caller.Open(s.placement).(*appender)
-		s.caller.uplink.probation = maxProbation // The link is known to need relays.
+		s.caller.uplink.probation[toPathAndHolder] = maxProbation // The link is known to need relays.
 		s.load(40, heavyBatch)
 		body(s)
 	})

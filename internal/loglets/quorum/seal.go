@@ -25,13 +25,8 @@ func (q *Loglet) SealAndTell(t *loop.Task, p loglet.Placement, tell func(tail lo
 			sealMethod.Go(q.endpoint, m.Node, &memberRequest{Member: m, Members: p.Members}, askTimeout, func(r *report, _ error) {
 				reports[i] = r
 				out--
-				if _, _, ok := reports.decide(); !ok && out == 0 {
-					reports = reports.withoutAbsent(p.Members)
-				}
-				if _, _, ok := reports.decide(); ok {
+				if _, _, ok := reports.decide(); ok || out == 0 {
 					done(slices.Clone(reports), nil)
-				} else if out == 0 {
-					done(nil, reports.explain(p.Members))
 				}
 			})
 		}
@@ -39,7 +34,15 @@ func (q *Loglet) SealAndTell(t *loop.Task, p loglet.Placement, tell func(tail lo
 	if err != nil {
 		return 0, err
 	}
+	if final, ok := reports.conclude(p.Members); !ok {
+		return 0, final.explain(p.Members)
+	}
 	floor, tail, _ := reports.decide()
+	if needsSecondRound(p, reports, tail) {
+		if reports, tail, err = q.secondRound(t, p, reports, tail); err != nil {
+			return 0, err
+		}
+	}
 	tell(tail)
 	if err := q.repair(t, p, reports, floor, tail); err != nil {
 		return 0, fmt.Errorf("repairing offsets %d to %d: %w", floor, tail, err)
@@ -65,19 +68,24 @@ func (q *Loglet) Committed(t *loop.Task, p loglet.Placement) (commit loglet.Offs
 		commit = max(commit, *held.Commit)
 		return nil
 	})
-	return commit, err
+	held, silent := q.askHolder(t, p)
+	if held != nil && held.Commit != nil {
+		commit = max(commit, *held.Commit)
+	}
+	return commit, errors.Join(err, silent)
 }
 
 // repair makes sure that a majority has synced everything from floor to tail.
 func (q *Loglet) repair(t *loop.Task, p loglet.Placement, reports tally, floor, tail loglet.Offset) error {
 	var (
-		holders, others []loglet.Member
+		sources, others []loglet.Member
 		starts          []loglet.Offset // what each of the others lacks begins here
 	)
 	need := majority(p)
+	_, onMembers, _ := reports.decide() // Only the holder has the rest.
 	for i, r := range reports {
-		if r != nil && r.Tail == tail {
-			holders = append(holders, p.Members[i])
+		if r != nil && r.Tail == onMembers {
+			sources = append(sources, p.Members[i])
 		}
 		if r != nil && r.Tail == tail && r.Assurance != Damaged {
 			need--
@@ -95,7 +103,15 @@ func (q *Loglet) repair(t *loop.Task, p loglet.Placement, reports tally, floor, 
 
 	var window [][]byte
 	for at := floor; at < tail; at = floor + loglet.Offset(len(window)) {
-		batches, _, err := q.readAny(t, readMethod, holders, loglet.Range{From: at, To: tail, Limit: 4 << 20})
+		var (
+			batches [][]byte
+			err     error
+		)
+		if at < onMembers {
+			batches, _, err = q.readAny(t, readMethod, sources, loglet.Range{From: at, To: onMembers, Limit: 4 << 20})
+		} else {
+			batches, _, err = q.readAny(t, readHeldMethod, []loglet.Member{*p.Holder}, loglet.Range{From: at, To: tail, Limit: 4 << 20})
+		}
 		if err != nil {
 			return err
 		}

@@ -37,6 +37,8 @@ type report struct {
 	Commit, Tail loglet.Offset
 	// WentBack is set if the replica is damaged only in that its disk was found to be an older copy.
 	WentBack bool `cbor:",omitempty"`
+	// Complete is set if a replica that is vouched for is known to have what it acknowledged bare too.
+	Complete bool `cbor:",omitempty"`
 }
 
 // blank reports whether the replica has lost data otherwise than by a rollback. It may have been the only other holder of
@@ -77,6 +79,16 @@ func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 	}
 	need := len(reports)/2 + 1
 	return floor, tail, sure >= need || answered == len(reports) && sound >= need && (blank == 0 || unrefuted == 0 || blank+1 < need)
+}
+
+// conclude is for a tally to which no more reports will come. It returns what they are worth, and whether that suffices.
+func (reports tally) conclude(members []loglet.Member) (tally, bool) {
+	if _, _, ok := reports.decide(); ok {
+		return reports, true
+	}
+	reports = reports.withoutAbsent(members)
+	_, _, ok := reports.decide()
+	return reports, ok
 }
 
 // withoutAbsent gives up on the members that have not answered or are blank, and returns what the others' reports are then worth.
@@ -124,12 +136,15 @@ func (reports tally) explain(members []loglet.Member) error {
 		case r.Assurance == Damaged:
 			reasons = append(reasons, node+" has lost data")
 		case wordHelps && (r.Assurance == Unsure || r.Assurance == Unrefuted):
-			reasons = append(reasons, fmt.Sprintf(
-				"%s has restarted or moved, and nobody can vouch for its disk (if you can, and no old machine runs on a copy: switchyard node vouch %[1]s)", node))
+			reasons = append(reasons, unvouched(node))
 		}
 	}
 	if !wordHelps && !slices.Contains(reports, nil) {
 		return fmt.Errorf("the tail cannot be decided: %s, and %w", strings.Join(reasons, ", "), loglet.ErrUndecidable)
 	}
 	return fmt.Errorf("the tail cannot be decided: %s", strings.Join(reasons, ", "))
+}
+
+func unvouched(node string) string {
+	return fmt.Sprintf("%s has restarted or moved, and nobody can vouch for its disk (if you can, and no old machine runs on a copy: switchyard node vouch %[1]s)", node)
 }

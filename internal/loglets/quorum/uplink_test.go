@@ -13,6 +13,7 @@ import (
 func (s *relayStage) limitUplink(batches float64) {
 	s.caller.uplink, s.caller.RelayAbove = uplink{}, 100<<10
 	free := s.Now()
+	s.network.Queue = func(string) time.Duration { return max(free.Sub(s.Now()), 0) }
 	s.link = func(from, _ string, f rpc.Frame, deliver func()) {
 		if from != "a" || len(f.Blobs) == 0 {
 			deliver()
@@ -27,13 +28,26 @@ func TestAHeavyLoadIsRelayedOnlyUntilTheLinkHasShownRoom(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		relayScenario(t, replicas, func(s *relayStage) {
 			s.limitUplink(8)
-			s.load(200, 1<<10)
-			assert.Equal(t, 200, s.sentBy("a"))
+			s.load(15, 1<<10)
+			assert.Equal(t, 15, s.sentBy("a"))
 			s.load(100, 1<<10)
 			s.load(100, 1<<10)
 			assert.Equal(t, 100*(replicas-1), s.sentBy("a"))
 		})
 	}
+}
+
+// As on a machine whose processors are all busy, every frame takes up to 20 ms longer than it could.
+func TestLateAnswersAreNotTakenForAFullLink(t *testing.T) {
+	relayScenario(t, 3, func(s *relayStage) {
+		s.caller.uplink = uplink{}
+		s.link = func(_, _ string, _ rpc.Frame, deliver func()) {
+			s.After(time.Duration(s.Rand.Int64N(int64(20*time.Millisecond))), deliver)
+		}
+		s.load(100, heavyBatch/2)
+		s.load(500, heavyBatch/2)
+		assert.Equal(t, 2*500, s.sentBy("a"))
+	})
 }
 
 func TestALinkThatCannotCarryEveryCopyIsTriedBrieflyAndEverMoreRarely(t *testing.T) {
@@ -50,6 +64,21 @@ func TestALinkThatCannotCarryEveryCopyIsTriedBrieflyAndEverMoreRarely(t *testing
 			s.load(2000, 1<<10)
 			assert.Equal(t, 2000, s.sentBy("a"))
 		})
+	}
+}
+
+func TestALinkSettlesOnTheWidestFanoutThatItHasRoomFor(t *testing.T) {
+	for room := range toAll + 1 {
+		var (
+			u       uplink
+			batches [toAll + 1]int
+			last    fanout
+		)
+		for i := range 10_000 {
+			last = u.carry(time.Unix(1, 0).Add(time.Duration(i)*time.Millisecond), last > room)
+			batches[last]++
+		}
+		assert.Greater(t, batches[room], 9800, "%v", batches)
 	}
 }
 

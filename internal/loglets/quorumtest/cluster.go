@@ -13,8 +13,11 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/cluster/vouch/vouchtest"
 	"github.com/switchyard-log/switchyard/internal/loglets/quorum"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
+	"github.com/switchyard-log/switchyard/internal/storage/ring"
 	"github.com/switchyard-log/switchyard/internal/transport/mesh"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -22,7 +25,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// A Cluster is some nodes that store, and three that only call them.
+// A Cluster is some nodes that store, and three that call them, of which one is also their holder.
 type Cluster struct {
 	t                 *testing.T
 	replicas, callers []*node
@@ -37,6 +40,7 @@ type node struct {
 	name string
 	disk uint64
 	fs   *stallingFS
+	ring *memfs.FS
 
 	incarnation uint64
 	loop        *loop.Live
@@ -55,7 +59,7 @@ func Start(t *testing.T, replicas int) *Cluster {
 		if err != nil {
 			t.Fatal(err)
 		}
-		all = append(all, &node{name: fmt.Sprint("n", i+1), disk: uint64(i + 1), fs: &stallingFS{FS: files}})
+		all = append(all, &node{name: fmt.Sprint("n", i+1), disk: uint64(i + 1), fs: &stallingFS{FS: files}, ring: memfs.New()})
 	}
 	c.replicas, c.callers = all[:replicas], all[replicas:]
 	for _, n := range all {
@@ -74,6 +78,8 @@ func (c *Cluster) Harness(request loglet.Request, compose func(*loop.Loop, *quor
 		for _, n := range c.replicas {
 			request.Candidates = append(request.Candidates, loglet.Member{Node: n.name, Disk: n.disk, Incarnation: n.incarnation})
 		}
+		holder := c.callers[len(c.callers)-1]
+		request.Holders = []loglet.Member{{Node: holder.name, Disk: holder.disk, Incarnation: holder.incarnation}}
 		return request
 	}}
 	for _, n := range c.callers {
@@ -134,10 +140,10 @@ func (c *Cluster) start(n *node) {
 			return err
 		}
 		replica := &quorum.Replica{Incarnation: t.NewID(), Disk: n.disk, Store: store}
-		replica.HasWitnesses = func() bool { return true } // They answer at once, but a fast placement has to ask them.
 		endpoint = rpc.NewEndpoint(t.Loop, n.name, transport)
-		replica.Serve(endpoint)
 		table = health.New(endpoint, func() health.Report { return health.Report{Incarnation: replica.Incarnation, Disk: replica.Disk} })
+		replica.Peers, replica.Ring = table, ring.Open(t.Loop, n.ring, replica.Incarnation, ring.Options{BlockBytes: 2 << 20, Blocks: 4})
+		replica.Serve(endpoint, promptWitnesses{})
 		table.SetNodes(names)
 		n.incarnation, n.loop, n.peers, n.loglet = replica.Incarnation, live, table, quorum.New(endpoint, table)
 		return nil
@@ -180,3 +186,8 @@ func (c *Cluster) awaitUp() {
 		}
 	}
 }
+
+// promptWitnesses answer at once, but a fast placement has to ask them.
+type promptWitnesses struct{ vouchtest.Trusting }
+
+func (promptWitnesses) HasWitnesses() bool { return true }

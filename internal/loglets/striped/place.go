@@ -19,16 +19,20 @@ func (l *Loglet) Place(r loglet.Request) (loglet.Placement, error) {
 		}
 	}
 	p := loglet.Placement{ID: l.loop.NewID()}
-	load := map[string]int{}
+	load, holders := map[string]int{}, slices.Clone(r.Holders)
 	for range cmp.Or(r.Stripes, defaultStripes) {
 		child, err := l.child.Place(loglet.Request{
-			Replicas: r.Replicas, FastCommit: r.FastCommit, Location: r.Location, Zones: r.Zones, Candidates: order(pool, r.Zones, load),
+			Replicas: r.Replicas, FastCommit: r.FastCommit, Location: r.Location, Zones: r.Zones, Candidates: order(pool, r.Zones, load), Holders: holders,
 		})
 		if err != nil {
 			return loglet.Placement{}, err
 		}
 		for _, node := range child.Nodes() {
 			load[node]++
+		}
+		if h := child.Holder; h != nil { // It is the last to hold another.
+			i := slices.IndexFunc(holders, func(m loglet.Member) bool { return m.Node == h.Node })
+			holders = slices.Concat(holders[:i], holders[i+1:], holders[i:i+1])
 		}
 		child.Protocol = l.protocol
 		p.Children = append(p.Children, child)

@@ -25,6 +25,8 @@ type Archive interface {
 	Claim(t *loop.Task, site loglet.Placement, from string) error
 	// FindOwner fails unless a placement's one location has a record of the log's owner, as it does from before its first segment on.
 	FindOwner(t *loop.Task, site loglet.Placement) error
+	// Confirm makes a placement durable at its one location.
+	Confirm(t *loop.Task, site loglet.Placement) error
 	// GiveNotice says at a placement's one location that this cluster means to delete the placement, unless that has been said. It returns
 	// when notice was first given, or zero if there is nothing to delete. Only the owner may, and a takeover withdraws all of the log's notices.
 	GiveNotice(t *loop.Task, site loglet.Placement, now time.Time) (time.Time, error)
@@ -73,15 +75,19 @@ type Archived struct {
 	Stamped bool
 	// Wide is set as well if they have format 6, whose batches may hold what only cluster version 3 writes, such as wide digests.
 	Wide bool
+	// Columns is set as well if they have format 7, whose batches may have tags or be compressed.
+	Columns bool
 }
 
-// These begin the Private field of a placement in format 5 and in format 6.
-const stampedPrefix, widePrefix = "5:", "6:"
+// These begin the Private field of a placement in formats 5, 6 and 7.
+const stampedPrefix, widePrefix, columnsPrefix = "5:", "6:", "7:"
 
 // At returns the placement of a segment at a location.
 func (a Archived) At(id uint64, location string) loglet.Placement {
 	private := fmt.Sprintf("%x %s", a.Log, a.Mirror)
-	if a.Wide {
+	if a.Columns {
+		private = columnsPrefix + private
+	} else if a.Wide {
 		private = widePrefix + private
 	} else if a.Stamped {
 		private = stampedPrefix + private
@@ -96,9 +102,10 @@ func ArchivedOf(p loglet.Placement) Archived {
 	}
 	private, stamped := strings.CutPrefix(p.Private, stampedPrefix)
 	private, wide := strings.CutPrefix(private, widePrefix)
+	private, columns := strings.CutPrefix(private, columnsPrefix)
 	digits, mirror, _ := strings.Cut(private, " ")
 	log, _ := strconv.ParseUint(digits, 16, 64)
-	return Archived{Log: log, Mirror: mirror, Stamped: stamped || wide, Wide: wide}
+	return Archived{Log: log, Mirror: mirror, Stamped: stamped || wide || columns, Wide: wide || columns, Columns: columns}
 }
 
 // DestinationOf says where a placement is.
@@ -112,7 +119,7 @@ func Sites(p loglet.Placement) []loglet.Placement {
 	if a.Mirror == "" {
 		return []loglet.Placement{p}
 	}
-	p.Private = Archived{Log: a.Log, Stamped: a.Stamped, Wide: a.Wide}.At(p.ID, p.Location).Private
+	p.Private = Archived{Log: a.Log, Stamped: a.Stamped, Wide: a.Wide, Columns: a.Columns}.At(p.ID, p.Location).Private
 	mirror := p
 	mirror.Location = a.Mirror
 	return []loglet.Placement{p, mirror}

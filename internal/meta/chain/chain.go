@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 )
@@ -94,18 +95,30 @@ type Layout struct {
 	Stripes      int    `json:"stripes,omitempty"`
 	SegmentBytes uint64 `json:"segment_bytes"`
 	Pin          Pin    `json:"pin,omitempty"`
-	// FastCommit is set for the commit rule [api.CommitFast], and unset for [api.CommitWitnessed]. It needs cluster version 2.
+	// Witnessed is set if an operator has chosen the commit rule [api.CommitWitnessed]. Release 0.2.1 drops it, and has that rule by default.
+	Witnessed bool `json:"witnessed,omitempty"`
+	// FastCommit is how release 0.2.1 records its own fast rule. It is kept for nodes that go back, and never set anew.
 	FastCommit bool `json:"fast_commit,omitempty"`
+	// Compress is set if the sequencer compresses batches. It needs cluster version 4.
+	Compress bool `json:"compress,omitempty"`
 	// Thin is set once an operator has confirmed that sealed segments, too, are to have no more copies than Replicas. It needs cluster version 2.
 	Thin bool `json:"thin,omitempty"`
 }
 
-// CommitRule names the layout's commit rule, as the API does.
-func (l Layout) CommitRule() string {
-	if l.FastCommit {
-		return api.CommitFast
+// CommitRule names the layout's commit rule at a cluster version, as the API does.
+func (l Layout) CommitRule(v version.Version) string {
+	if l.Witnessed || v < version.V4 && !l.FastCommit {
+		return api.CommitWitnessed
 	}
-	return api.CommitWitnessed
+	return api.CommitFast
+}
+
+// Codec names the layout's compression, as the API does.
+func (l Layout) Codec() string {
+	if l.Compress {
+		return api.CompressZstd
+	}
+	return api.CompressNone
 }
 
 // A Pin names the nodes that every segment prefers, best first. They are separated by commas, so that layouts can be compared.
@@ -131,7 +144,9 @@ type SwapRequest struct {
 	Pin *bool `json:"-"`
 	// Commit, in a swap request that is yet to be stored, names the commit rule. If it is empty, the layout takes the rule that the log has.
 	Commit string `json:"-"`
-	By     string `json:"by,omitempty"`
+	// Compress likewise names the codec.
+	Compress string `json:"-"`
+	By       string `json:"by,omitempty"`
 	// Reason is set if the request is not an operator's.
 	Reason string `json:"reason,omitempty"`
 	// Gap is set if a standby's next segment is to begin after a gap of its source. See source.go.

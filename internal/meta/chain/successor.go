@@ -112,6 +112,9 @@ func (c *Chain) Extend(h *Handover) *Change {
 		panic(fmt.Sprintf("chain: log %q would end at %d, below what it has shown", c.Name, h.End.Position))
 	}
 	sealed.End, sealed.Sealed, sealed.Restored, sealed.Unproven = &h.End, next.Origin.Time, nil, nil
+	if sealed.AcceptedEnd == nil { // Otherwise no seal has given the members what only a holder had.
+		sealed.Placement = sealed.Placement.WithoutHolders()
+	}
 	change := &Change{Head: c.Head, Segments: []*Segment{&sealed, &next}}
 	change.Head.Layout, change.Head.Successor, change.Head.Recovery, change.Head.RollReason = h.Next.Layout, nil, nil, ""
 	change.Head.Branches = c.branchesWith(&next)

@@ -49,6 +49,7 @@
 //   - A watch that is catching up reads its records in one range without a limit, and nothing else does (history.go).
 //   - etcd passes on a local Raft message that seems to come from one of Raft's own threads (election.go).
 //   - etcd takes a start on an empty write-ahead log for a restart, and then asks no peer (join.go).
+//   - etcd answers a proposal when any entry with its ID is applied, and then ends the proposal's context (announce.go).
 //   - etcd takes one batch of Raft's output at a time, and has synced it when it calls Advance (gate.go, wal.go).
 //   - etcd drops applied entries from memory at a fixed interval (backlog.go), and counts a snapshot as
 //     applied only once an entry follows it (upkeep.go).

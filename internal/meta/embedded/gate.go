@@ -17,7 +17,7 @@ import (
 // Raft takes it that a member remembers every entry that it has acknowledged, and every vote. One whose disk has
 // lost its last writes does not, and cannot tell. So a gate stands between the network and each member's Raft. It
 // drops the messages that the member would answer wrongly if the others know of more than it does. Dropping a
-// message or a tick, and moving to a later term, are safe in Raft at any moment, and the gate does nothing else.
+// message or a tick, moving to a later term and proposing (announce.go) are safe in Raft at any moment, and the gate does nothing else.
 
 // An EntryID names an entry of the Raft log.
 type EntryID struct{ Term, Index uint64 }

@@ -37,6 +37,9 @@ type MemberConfig struct {
 	Profile  etcd.Profile
 	// CheckFirst, if set, is a check that the whole database must pass before the member answers: see [Member.Withhold].
 	CheckFirst etcd.Check `json:"-"`
+	// Synced, if set, is called after each sync of the log and before Raft acts on it. The term or the entry may be zero.
+	// The entry of a snapshot may precede the log's last.
+	Synced func(synced Position, snapshot bool) `json:"-"`
 	// Shut keeps the member from hearing the others until [Member.HoldTo] is called.
 	Shut bool
 	// Memory is the node's limit, of which the member's entries may take a share. Zero means 1 GiB.

@@ -117,10 +117,10 @@ func TestALogPassesTheCheckOnlyForTheMemberThatWroteIt(t *testing.T) {
 	id := member.ID()
 	member.Close()
 
-	if err := embedded.CheckLog(config.Dir, id, 0); err != nil {
+	if _, err := embedded.CheckLog(config.Dir, id, 0); err != nil {
 		t.Error(err)
 	}
-	if embedded.CheckLog(config.Dir, id+1, 0) == nil {
+	if _, err := embedded.CheckLog(config.Dir, id+1, 0); err == nil {
 		t.Error("another member would run on this log")
 	}
 }

@@ -124,19 +124,24 @@ func wasDamaged(tx backend.UnsafeReader) bool {
 	}), errRoster)
 }
 
-// The fields of an entry's request that hold a transaction and a compaction.
-const txnField, compactionField = 6, 7
+// The fields of an entry's request that hold a transaction, a compaction, and a member's name and address.
+const txnField, compactionField, announcementField = 6, 7, 1301
 
-// mayChangeRoster reports whether an entry is anything but those.
+// mayChangeRoster reports whether an entry is anything but a transaction or a compaction.
 func mayChangeRoster(entry *raftpb.Entry) bool {
-	for request := entry.Data; entry.GetType() == raftpb.EntryNormal && len(request) > 0; {
+	return entry.GetType() != raftpb.EntryNormal || !hasField(entry.Data, txnField, compactionField)
+}
+
+// hasField reports whether an encoded request has any of some fields.
+func hasField(request []byte, fields ...protowire.Number) bool {
+	for len(request) > 0 {
 		number, _, length := protowire.ConsumeField(request)
 		if length < 0 {
 			break
-		} else if number == txnField || number == compactionField {
-			return false
+		} else if slices.Contains(fields, number) {
+			return true
 		}
 		request = request[length:]
 	}
-	return true
+	return false
 }

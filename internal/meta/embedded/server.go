@@ -74,7 +74,7 @@ func startServer(c *embed.Config, m *Member) (*etcdserver.EtcdServer, *gate, err
 		introduce(server, joined)
 	}
 	log := raftField[storage.Storage](server, "storage")
-	m.log = &timedLog{Storage: *log, slowdown: m.config.Slowdown}
+	m.log = &timedLog{Storage: *log, slowdown: m.config.Slowdown, synced: m.config.Synced}
 	*log = m.log
 	m.log.change, _ = (*raftField[*raft.MemoryStorage](server, "raftStorage")).LastIndex()
 	if err := checkRevisions(server, m); err != nil {

@@ -21,6 +21,8 @@ const (
 type timedLog struct {
 	storage.Storage
 	slowdown *etcd.Slowdown
+	// synced is [MemberConfig.Synced].
+	synced func(Position, bool)
 
 	// change is the index of the last entry that may change the members, and commit the last commit index. Only Save uses them.
 	change, commit uint64
@@ -58,6 +60,13 @@ func (l *timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error 
 	l.mu.Unlock()
 
 	err := l.Storage.Save(state, entries)
+	if err == nil && l.synced != nil {
+		p := Position{Term: term}
+		if n := len(entries); n > 0 {
+			p.Last = EntryID{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
+		}
+		l.synced(p, false)
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -66,6 +75,14 @@ func (l *timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error 
 		l.term, l.vote, l.voted = term, vote, l.ended
 	}
 	l.slowdown.NoteSync(l.took)
+	return err
+}
+
+func (l *timedLog) SaveSnap(s *raftpb.Snapshot) error {
+	err := l.Storage.SaveSnap(s)
+	if err == nil && l.synced != nil {
+		l.synced(Position{Last: EntryID{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}}, true)
+	}
 	return err
 }
 

@@ -49,56 +49,85 @@ func listLogs(dir string) (paths []string, _ error) {
 }
 
 // ReadPosition returns how far the member with the data in a directory had got.
-func ReadPosition(dir string) (p Position, _ error) {
+func ReadPosition(dir string) (Position, error) {
 	logs, err := listLogs(dir)
 	if err != nil {
-		return p, err
+		return Position{}, err
 	}
-	for _, path := range slices.Backward(logs) {
-		var last, snapshot EntryID
-		_, err := readLog(path, func(record *walpb.Record) {
-			switch s := new(walpb.Snapshot); record.GetType() {
-			case wal.StateType:
-				p.Term = max(p.Term, wal.MustUnmarshalState(record.Data).GetTerm())
-			case wal.EntryType:
-				entry := wal.MustUnmarshalEntry(record.Data)
-				last = EntryID{entry.GetTerm(), entry.GetIndex()}
-			case wal.SnapshotType:
-				if proto.Unmarshal(record.Data, s) == nil {
-					snapshot = EntryID{s.GetTerm(), s.GetIndex()}
-				}
-			}
-		})
-		if p.Last = slices.MaxFunc([]EntryID{p.Last, last, snapshot}, EntryID.Compare); err != nil || last.Index > 0 {
-			return p, err
-		}
-	}
-	return p, nil
+	return logScan{}.positionAfter(logs)
 }
 
 // ErrOlderCopy says that a member's log ends before an entry that it had synced.
 var ErrOlderCopy = errors.New("its data is an older copy")
 
-// CheckLog fails unless a directory has the write-ahead log of the member with an ID, up to an index. etcd would
-// take a missing log for a new member's, vote from an older copy of one, and run as whichever member wrote it.
-func CheckLog(dir string, id, synced uint64) error {
+// CheckLog is [ReadPosition], but fails unless the directory has the write-ahead log of the member with an ID, up to an index.
+// etcd would take a missing log for a new member's, vote from an older copy of one, and run as whichever member wrote it.
+func CheckLog(dir string, id, synced uint64) (Position, error) {
 	logs, err := listLogs(dir)
 	if err != nil {
-		return err
+		return Position{}, err
 	} else if len(logs) == 0 {
-		return errors.New("its data is gone")
+		return Position{}, errors.New("its data is gone")
 	}
 	path := logs[len(logs)-1]
-	switch owner, last, end, err := scanLog(path); {
-	case err != nil:
-		return err
-	case owner != 0 && owner != id:
-		return fmt.Errorf("its data is that of another member, %x", owner)
+	scan, err := scanLog(path)
+	if err == nil {
+		err = scan.check(path, id, synced)
+	}
+	if err != nil {
+		return Position{}, err
+	}
+	return scan.positionAfter(logs[:len(logs)-1])
+}
+
+// A logScan is what one file of a log holds. A file has up to 64 MB, and a restart waits while it is read.
+type logScan struct {
+	// owner is the ID of the member that wrote it, if that can be read.
+	owner uint64
+	// term and highest are the highest term of a state, and index of an entry or a snapshot.
+	term, highest uint64
+	// entry and snapshot are the last of each.
+	entry, snapshot EntryID
+	// end is the offset after the last record.
+	end int64
+}
+
+func scanLog(path string) (s logScan, err error) {
+	s.end, err = readLog(path, func(record *walpb.Record) {
+		switch record.GetType() {
+		case wal.MetadataType:
+			if metadata := new(pb.Metadata); proto.Unmarshal(record.Data, metadata) == nil {
+				s.owner = metadata.GetNodeID()
+			}
+		case wal.StateType:
+			s.term = max(s.term, wal.MustUnmarshalState(record.Data).GetTerm())
+		case wal.EntryType:
+			entry := wal.MustUnmarshalEntry(record.Data)
+			s.entry = EntryID{entry.GetTerm(), entry.GetIndex()}
+		case wal.SnapshotType:
+			if snapshot := new(walpb.Snapshot); proto.Unmarshal(record.Data, snapshot) == nil {
+				s.snapshot = EntryID{snapshot.GetTerm(), snapshot.GetIndex()}
+			}
+		}
+		s.highest = max(s.highest, s.entry.Index, s.snapshot.Index)
+	})
+	return s, err
+}
+
+// check is [CheckLog] for the scan of a log's last file.
+func (s logScan) check(path string, id, synced uint64) error {
+	var sequence, first uint64
+	if _, err := fmt.Sscanf(filepath.Base(path), "%016x-%016x.wal", &sequence, &first); err != nil {
+		return fmt.Errorf("the name of %s: %w", path, err)
+	}
+	switch last := max(max(first, 1)-1, s.highest); {
+	case s.owner != 0 && s.owner != id:
+		return fmt.Errorf("its data is that of another member, %x", s.owner)
 	case last < synced:
 		// An older copy names its member, and has nothing after its last record.
 		if file, err := os.ReadFile(path); err != nil {
 			return err
-		} else if owner == 0 || int64(len(bytes.TrimRight(file, "\x00"))) > end {
+		} else if s.owner == 0 || int64(len(bytes.TrimRight(file, "\x00"))) > s.end {
 			return fmt.Errorf("its log is damaged after entry %d of at least %d", last, synced)
 		}
 		return fmt.Errorf("%w, which ends at entry %d of at least %d", ErrOlderCopy, last, synced)
@@ -106,29 +135,15 @@ func CheckLog(dir string, id, synced uint64) error {
 	return nil
 }
 
-// scanLog returns the ID of the member that wrote a log, if that can be read, its highest index, and where its records end.
-// The path is that of its last file.
-func scanLog(path string) (owner, last uint64, end int64, err error) {
-	var sequence, first uint64
-	if _, err := fmt.Sscanf(filepath.Base(path), "%016x-%016x.wal", &sequence, &first); err != nil {
-		return 0, 0, 0, fmt.Errorf("the name of %s: %w", path, err)
-	}
-	last = max(first, 1) - 1
-	end, err = readLog(path, func(record *walpb.Record) {
-		switch snapshot := new(walpb.Snapshot); record.GetType() {
-		case wal.MetadataType:
-			if metadata := new(pb.Metadata); proto.Unmarshal(record.Data, metadata) == nil {
-				owner = metadata.GetNodeID()
-			}
-		case wal.EntryType:
-			last = max(last, wal.MustUnmarshalEntry(record.Data).GetIndex())
-		case wal.SnapshotType:
-			if proto.Unmarshal(record.Data, snapshot) == nil {
-				last = max(last, snapshot.GetIndex())
-			}
+// positionAfter returns where a log ends, given the files before the scanned one. It reads back as far as the last entry.
+func (s logScan) positionAfter(earlier []string) (p Position, err error) {
+	for ; ; earlier = earlier[:len(earlier)-1] {
+		p = Position{max(p.Term, s.term), slices.MaxFunc([]EntryID{p.Last, s.entry, s.snapshot}, EntryID.Compare)}
+		if err != nil || s.entry.Index > 0 || len(earlier) == 0 {
+			return p, err
 		}
-	})
-	return owner, last, end, err
+		s, err = scanLog(earlier[len(earlier)-1])
+	}
 }
 
 // readLog visits the records of one file of a log, and returns the offset after the last.

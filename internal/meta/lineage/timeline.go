@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -23,4 +24,6 @@ type Archive interface {
 	PutTimeline(t *loop.Task, location string, timeline Timeline) (written bool, _ error)
 	// Timelines returns those of every log and every history.
 	Timelines(t *loop.Task, location string) ([]Timeline, error)
+	// Foreign reports whether a log's part of a location belongs to a cluster that is neither this one nor an ancestor, such as a rehearsal.
+	Foreign(t *loop.Task, site loglet.Placement) (bool, error)
 }

@@ -75,6 +75,7 @@ func (h *Host) applyFloor() {
 	floor := h.comparison.Floor
 	if h.member != nil && floor != nil && h.member.HoldTo(embedded.Position{Term: max(floor.Term, h.State.Fence), Last: floor.Last}) {
 		floor.Last, h.comparing, h.doubt = embedded.EntryID{}, false, ""
+		h.noteWhole(max(floor.Term, h.State.Fence))
 	}
 }
 
@@ -122,6 +123,7 @@ func (h *Host) review() {
 	}
 	h.comparison.Groups = h.partners()
 	h.comparison.Review()
+	h.reviewMemo()
 	h.applyFloor()
 }
 

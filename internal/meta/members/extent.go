@@ -35,13 +35,14 @@ func (h *Host) measureLog(t *loop.Task) {
 func (h *Host) checkLog(t *loop.Task) error {
 	own, synced := h.State.Own, h.synced[h.State.Own]
 	position, err := loop.Block(t, diskTimeout, func(context.Context) (embedded.Position, error) {
-		if own != 0 { // An initial member may not have started yet.
-			if err := embedded.CheckLog(h.Member.Dir, own, synced); err != nil {
-				return embedded.Position{}, err
-			}
+		if own == 0 { // An initial member may not have started yet.
+			return embedded.ReadPosition(h.Member.Dir)
 		}
-		return embedded.ReadPosition(h.Member.Dir)
+		return embedded.CheckLog(h.Member.Dir, own, synced)
 	})
+	if err == nil && !h.opened {
+		h.consultMemo(position)
+	}
 	if !errors.As(err, new(*fs.PathError)) {
 		h.report = func() LogReport {
 			return LogReport{Position: position, Empty: err != nil, Older: errors.Is(err, embedded.ErrOlderCopy)}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/cluster/memo"
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/embedded"
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
@@ -85,6 +86,8 @@ type Config struct {
 	Peers   *health.Table
 	Witness *vouch.Witness
 	Logger  *slog.Logger
+	// Memo may be nil.
+	Memo *memo.Memo
 }
 
 // A Host is one node's part in the store. It must be used on the loop.
@@ -127,9 +130,14 @@ type Host struct {
 	comparing  bool
 	comparison Comparison
 	doubt      string
+	// recalled is the floor that the memo gives, if the log has reached that. byMemo is set once it counts: see memo.go.
+	recalled *embedded.Position
+	byMemo   bool
 
 	// missing is since when, as far as the leader can tell, each membership has been empty.
 	missing map[uint64]time.Time
+	// reminder is the last that this node has had as the leader: see unfinished.go.
+	reminder reminder
 	// shunned is when the leader last removed a member of each node because it could not be reached.
 	shunned map[string]time.Time
 	starts  map[string]start
@@ -143,6 +151,7 @@ func Start(l *loop.Loop, config Config) *Host {
 	h.trackLog()
 	h.comparison = Comparison{Name: h.Witness.Name, Reports: map[string]LogReport{}}
 	if h.comparing = h.State.Own != 0 || h.State.Founding && !h.Unused; !h.comparing {
+		h.consultMemo(embedded.Position{})
 		h.trust()
 	}
 	h.Kind.logMethod().Serve(h.Witness.Endpoint, h.tellLog)
@@ -150,6 +159,7 @@ func Start(l *loop.Loop, config Config) *Host {
 	h.Kind.stateMethod().Serve(h.Witness.Endpoint, h.tellState)
 	h.Kind.scrubbedMethod().Serve(h.Witness.Endpoint, h.tellScrubbed)
 	h.Kind.hurryMethod().Handle(h.Witness.Endpoint, h.hurry)
+	h.Kind.remindMethod().Handle(h.Witness.Endpoint, h.noteReminder)
 	h.Kind.leavingMethod().Handle(h.Witness.Endpoint, h.noteLeaving)
 	h.Kind.votingMethod().Serve(h.Witness.Endpoint, h.confirmVoting)
 	h.tasks = []*loop.Task{l.Go(h.follow), l.Go(h.sit), l.Go(h.compare), l.Go(h.relieve), l.Go(h.measureLog), l.Go(h.followMoves), l.Go(h.scrub)}
@@ -231,10 +241,15 @@ func (h *Host) Waits() string {
 		return finding.DiskFull.With(h.Witness.Name).String()
 	case h.held == hasMoved:
 		return finding.MoveUnconfirmed.With(h.Witness.Name, h.Kind.Member, h.held).String()
-	case h.held != "" && h.held == h.unvouched || h.doubt != "":
+	case h.AwaitsVouch():
 		return finding.DiskUnverified.With(h.Witness.Name, h.Kind.Member, "it has restarted, and too few nodes can vouch for its disk").String()
 	}
 	return ""
+}
+
+// AwaitsVouch reports whether the member has restarted, and too few nodes answer for its disk. The host may be nil.
+func (h *Host) AwaitsVouch() bool {
+	return h != nil && h.held != hasMoved && (h.held != "" && h.held == h.unvouched || h.doubt != "")
 }
 
 // Unopened says why this node's member may have data that cannot be read just yet, if it may. The host may be nil.
@@ -286,6 +301,7 @@ func (h *Host) follow(t *loop.Task) {
 		for _, s := range h.State.Memberships {
 			h.startOf(s.Name) // So that it knows when it comes to lead.
 		}
+		h.remind()
 		h.lead(t)
 	}
 }

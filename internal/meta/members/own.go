@@ -73,8 +73,13 @@ func (h *Host) resume(t *loop.Task) {
 			continue
 		}
 		verdict := h.verdict()
-		if verdict.Vouched {
+		if h.byMemo {
+			verdict = h.Witness.Verdict(vouch.Group{})
+		} else if verdict.Vouched {
 			verdict = h.verdictOnAFifth(t)
+		}
+		if verdict.Vouched && h.publishStart(t) != nil {
+			verdict = vouch.Verdict{Why: "it waits for the other members to save its count"}
 		}
 		if verdict.Vouched {
 			h.start(t, h.Member)
@@ -140,6 +145,7 @@ func (h *Host) rejoin(t *loop.Task) {
 
 func (h *Host) discard(t *loop.Task) error {
 	h.State.Own, h.State.Founding, h.State.Moved, h.failure = 0, false, false, nil
+	h.consultMemo(embedded.Position{})
 	h.trust()
 	if err := h.save(t); err != nil {
 		return err
@@ -152,7 +158,7 @@ func (h *Host) start(t *loop.Task, config embedded.MemberConfig) {
 		// etcd finds its peers in its data. If it ever found none, it must not found a cluster.
 		config.Existing, config.Peers = true, map[string]string{config.Name: config.AdvertisePeer}
 	}
-	h.opened, config.CheckFirst, config.Shut = true, h.Check, true
+	h.opened, config.CheckFirst, config.Shut, config.Synced = true, h.Check, true, h.noteSynced
 	// A start reads the whole database, and cannot be cut short.
 	member, err := loop.Block(t, scrubTimeout, func(context.Context) (*embedded.Member, error) {
 		h.starting.Lock()

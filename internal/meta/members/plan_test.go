@@ -22,10 +22,11 @@ func census(places []place) (voters, up, wanted int) {
 
 // Each of five nodes is in any of twelve states. From every start that has a live majority, the
 // plan must keep one, and end with as many wanted voters as can be had. It takes a vote from a
-// member that is up only if three others have theirs, and never goes below two voters. One that is down does not go if that leaves three of five.
+// member that is up only if three others have theirs, and never goes below two voters. One that is down does not go if that leaves three of five,
+// nor if it leaves two and no other node is up to take its place.
 func TestEveryPlanKeepsAMajorityAndEnds(t *testing.T) {
 	const nodes, states = 5, 12
-	for _, size := range []int{fewVoters, manyVoters} {
+	for _, size := range []int{fewVoters, keptVoters, manyVoters} {
 		for choice := range states * states * states * states * states {
 			var places []place
 			learners, stuck, available := 0, false, 0
@@ -58,12 +59,16 @@ func TestEveryPlanKeepsAMajorityAndEnds(t *testing.T) {
 				if next == remove && !chosen.up && !chosen.learner && size == manyVoters && voters == keptVoters-1 {
 					t.Fatalf("from %+v, step %d leaves three voters", initial, step)
 				}
+				spare := slices.ContainsFunc(places, func(p place) bool { return p.up && p.unwanted == "" && (p.learner || p.id == 0) })
+				if next == remove && !chosen.learner && voters < fewVoters && !spare {
+					t.Fatalf("from %+v, step %d leaves two voters and no spare", initial, step)
+				}
 				if next == remove && chosen.up && !chosen.learner && up < min(size, available) && !stuck {
 					t.Fatalf("from %+v, step %d removes %+v before its replacement votes", initial, step, chosen)
 				}
 			}
 			voters, up, wanted := census(places)
-			kept := count(size == manyVoters && voters == keptVoters && up == keptVoters-1)
+			kept := count(up == voters-1 && (voters == fewVoters || size == manyVoters && voters == keptVoters))
 			if !stuck && (wanted != min(size, available) || voters > size || voters != up+kept) {
 				t.Fatalf("from %+v it rests at %+v", initial, places)
 			}
@@ -119,6 +124,16 @@ func TestTheSizeFollowsTheNodes(t *testing.T) {
 			places := append(make([]place, i+1), place{retiring: true})
 			require.Equal(t, size, sizeFor(places, initialMembers), "%d initial members, and %d nodes", initialMembers, i+1)
 		}
+	}
+}
+
+func TestAWitnessIsAFourthVoterUnlessItsZoneWouldThenBeNeeded(t *testing.T) {
+	for zones, size := range map[[4]string]int{{}: 4, {"w", "x", "y", "z"}: 4, {"x", "x", "y", "z"}: 3} {
+		places := []place{{zone: zones[0], witness: true}, {zone: zones[1]}, {zone: zones[2]}, {zone: zones[3]}}
+		require.Equal(t, size, sizeFor(places, 3), zones)
+		require.Equal(t, 5, sizeFor(append(places, place{zone: zones[3], witness: true}), 3), zones)
+		places[0].retiring = true
+		require.Equal(t, 3, sizeFor(places, 3), zones)
 	}
 }
 

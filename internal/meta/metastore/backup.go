@@ -140,7 +140,7 @@ func (b *Backup) pairs(id uint64, now time.Time) []Pair {
 	// Disks and archives may hold newer formats than the backup knows of, so only the newest version is sure to cover them.
 	pairs = append(pairs, Pair{Key: clusterVersionKey, Value: encode(version.Newest)})
 	for _, n := range b.Nodes {
-		n.Swept = 0
+		n.Swept, n.DiskChanges, n.Rejoined = 0, 0, false
 		if n.State == Retiring { // That may have been canceled since, and could not be undone once it had ended.
 			n.State = Serving
 		}

@@ -212,6 +212,9 @@ func (s *Store) guard(c *chain.Chain, change *chain.Change) (txn Txn, _ error) {
 			if slices.Contains(before, name) || slices.ContainsFunc(txn.If, func(p Pair) bool { return p.Key == key }) {
 				continue
 			}
+			if s.IsWitness(name) {
+				return Txn{}, fmt.Errorf("node %s is a witness, and takes no segments", name)
+			}
 			switch s.nodes[name].State {
 			case Retired:
 				return Txn{}, fmt.Errorf("node %s has retired meanwhile", name)

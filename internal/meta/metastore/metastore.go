@@ -7,11 +7,13 @@
 //	cluster                    the identity of a cluster whose store is an operator's own
 //	restore                    the backup that the store began as, if any
 //	probe                      rewritten to learn whether the store takes writes
+//	present/NAME               a node's answer to the latest roll call
 //	marks/logs/NAME/KIND       rewritten by each change of that kind, and likewise for nodes: see attempts.go
 //	live/restore               how far the logs have been rebuilt since
 //	live/version               the cluster version, unless it is 1
 //	live/nodes/NAME            a node
 //	live/drains                the nodes that are in maintenance
+//	live/rollcall              rewritten to have every node answer: see rollcall.go
 //	live/quotas/PATTERN        a quota
 //	live/admitted/NAME         a node that a restored cluster lets in
 //	live/etcd                  the founding of the etcd protocol's cluster
@@ -76,6 +78,8 @@ type Store struct {
 	MaxSegments int
 	// InitialVersion is the cluster version at which this node would found a cluster. Zero means the newest. Only tests set it.
 	InitialVersion version.Version
+	// OnTooOld, if set, is told that the mirror does not load because the cluster is below [version.Oldest].
+	OnTooOld func(error)
 	// Offload, if set, runs work away from the loop, and then done on it.
 	Offload func(work, done func())
 	// SaveRevocations, if set, returns once the node's disk has its [Revocations].
@@ -134,6 +138,7 @@ type Store struct {
 	onEtcdCluster []func()
 	restoration   Restoration
 	kept          keptMirror
+	rollCall      rollCall
 
 	attempts map[*loop.Task]*Attempt
 	lastRead Revision
@@ -211,6 +216,11 @@ func (s *Store) Sync(t *loop.Task) error {
 	pairs, revision, err := s.kv.Range(t, livePrefix, since)
 	if err != nil {
 		return unreachable(err)
+	}
+	if !s.loaded {
+		if err := s.refuseTooOld(pairs); err != nil {
+			return err
+		}
 	}
 	if anew {
 		s.dropStaged(revision)
@@ -349,6 +359,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			errs = append(errs, s.absorbQuota(pattern, pair))
 		} else if pair.Key == drainsKey && pair.Value != nil {
 			errs = append(errs, s.absorbDrains(pair))
+		} else if pair.Key == rollCallKey && pair.Value != nil {
+			s.absorbRollCall(pair)
 		} else if pair.Key == clusterVersionKey && pair.Value != nil {
 			errs = append(errs, s.absorbClusterVersion(pair))
 		} else if pair.Key == etcdClusterKey && pair.Value != nil {

@@ -17,20 +17,26 @@ type Node struct {
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
 	Version string `json:"version,omitempty"`
-	// StrongDigests is as in the node's health reports.
-	StrongDigests bool `json:"strong_digests,omitempty"`
 	// Disk is the identity of its data directory.
 	Disk uint64 `json:"disk"`
+	// DiskChanges counts how often the node has joined this store with another disk than before.
+	DiskChanges uint64 `json:"disk_changes,omitempty"`
+	// Rejoined is set if it has done so after it had been admitted, so that a majority knows its name.
+	Rejoined bool `json:"rejoined,omitempty"`
+	// Witness is set for a node that only votes and witnesses. It takes no segment, sequencer or client, for good.
+	Witness bool `json:"witness,omitempty"`
 	// Metadata is set if it embeds a member of the metadata store.
 	Metadata bool `json:"metadata,omitempty"`
 	// EtcdMember is set if it embeds a member of the etcd protocol's cluster.
 	EtcdMember bool      `json:"etcd_member,omitempty"`
 	State      NodeState `json:"state,omitempty"`
-	// Joining is set until the recovery manifests of a majority name the node, so that a restore would wait for it. It takes no copy meanwhile.
+	// Joining is set until the recovery manifests of a majority name the node and its disk, so that a restore would wait for that disk. It takes no copy meanwhile.
 	Joining bool `json:"joining,omitempty"`
 	// Swept is the last identity under which the directory was cleared of copies that no chain names.
 	// It is zero until the node has joined this store, which cannot answer for what came before.
 	Swept uint64 `json:"swept,omitempty"`
+	// Rescued is the ID of the last restore after which it has set aside what only the ring on this disk had.
+	Rescued uint64 `json:"sifted,omitempty"`
 	// Scrubbed is the time, in seconds since 1970, before which its scrub has read every copy that was due.
 	Scrubbed int64 `json:"scrubbed,omitempty"`
 	// ScrubbedArchives is the same for its share of the archived segments.
@@ -40,6 +46,10 @@ type Node struct {
 
 	revision Revision
 }
+
+// AdmittedWith reports whether the node may take copies on the disk that it reports. A node
+// answers its peers before it has joined, and its record is then still that of its former disk.
+func (n Node) AdmittedWith(disk uint64) bool { return !n.Joining && n.Disk == disk }
 
 // A NodeState is a step on the way out of the cluster.
 type NodeState string
@@ -58,6 +68,14 @@ func (s *Store) OnNodes(f func()) { s.onNodes = append(s.onNodes, f) }
 func (s *Store) Nodes() []Node {
 	return slices.Clone(s.present)
 }
+
+// StorageNodes is [Store.Nodes] without the witness nodes.
+func (s *Store) StorageNodes() []Node {
+	return slices.DeleteFunc(s.Nodes(), func(n Node) bool { return n.Witness })
+}
+
+// IsWitness reports whether a node is a witness node.
+func (s *Store) IsWitness(name string) bool { return s.nodes[name].Witness }
 
 // Retired names the other nodes, in order.
 func (s *Store) Retired() []string {

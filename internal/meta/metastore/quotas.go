@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -62,8 +61,6 @@ func (s *Store) SetQuota(t *loop.Task, pattern string, bytesPerSecond, storedByt
 		switch {
 		case next == was.Quota:
 			return nil
-		case s.ClusterVersion() < version.V2:
-			return api.Errorf(api.Error_INVALID, "a quota needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", version.V2)
 		case was.Quota == Quota{} && len(s.quotas) >= maxQuotas && len(s.quotasInForce()) >= maxQuotas:
 			return api.Errorf(api.Error_INVALID, "a cluster takes at most %d quotas: delete some, or cover several logs with one prefix", maxQuotas)
 		}

@@ -2,7 +2,9 @@ package metastore
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/loop"
@@ -24,20 +26,41 @@ func nodePair(name string, n Node, v version.Version) Pair {
 }
 
 // ClusterVersion returns the highest cluster version that this node has heard of. The cluster's may be higher already, but is never lower.
-func (s *Store) ClusterVersion() version.Version { return max(s.clusterVersion, version.V1) }
+func (s *Store) ClusterVersion() version.Version { return max(s.clusterVersion, version.Oldest) }
 
 // OnClusterVersion calls f whenever [Store.ClusterVersion] rises.
 func (s *Store) OnClusterVersion(f func()) { s.onClusterVersion = append(s.onClusterVersion, f) }
 
 // LearnClusterVersion tells the mirror that the cluster has reached a version.
 func (s *Store) LearnClusterVersion(v version.Version) {
-	if v <= s.ClusterVersion() {
+	if v <= s.clusterVersion {
 		return
 	}
 	s.clusterVersion = v
 	for _, f := range s.onClusterVersion {
 		f()
 	}
+}
+
+// refuseTooOld fails if the store's first contents are those of a cluster below [version.Oldest].
+// The mirror then stays empty, so that this node does nothing which that cluster would misread.
+func (s *Store) refuseTooOld(pairs []Pair) error {
+	v := version.V1
+	if i := slices.IndexFunc(pairs, func(p Pair) bool { return p.Key == clusterVersionKey }); i >= 0 {
+		if err := decode(pairs[i], &v); err != nil {
+			return err
+		}
+	} else if !slices.ContainsFunc(pairs, func(p Pair) bool { return strings.HasPrefix(p.Key, nodePrefix) }) {
+		return nil // The cluster is yet to be founded.
+	}
+	if v >= version.Oldest {
+		return nil
+	}
+	err := fmt.Errorf("the cluster is at version %d, and %w", v, version.ErrTooOld)
+	if s.OnTooOld != nil {
+		s.OnTooOld(err)
+	}
+	return err
 }
 
 func (s *Store) absorbClusterVersion(pair Pair) error {
@@ -54,8 +77,8 @@ func (s *Store) absorbClusterVersion(pair Pair) error {
 func (s *Store) nodeTxn(name string, n Node) Txn {
 	v := s.ClusterVersion()
 	txn := Txn{If: []Pair{{Key: nodePrefix + name, Revision: n.revision}}}
-	if initial := cmp.Or(s.InitialVersion, version.Newest); len(s.nodes) == 0 && s.clusterVersionAt == 0 && initial > version.V1 {
-		v = initial
+	if len(s.nodes) == 0 && s.clusterVersionAt == 0 {
+		v = cmp.Or(s.InitialVersion, version.Newest)
 		txn.If = append(txn.If, Pair{Key: clusterVersionKey})
 		txn.Then = append(txn.Then, Pair{Key: clusterVersionKey, Value: encode(v)})
 	}

@@ -14,6 +14,13 @@ var (
 // then fails in the same way on every run, which lets the simulator replay it. Call Quarantine before any buffer is in use.
 func Quarantine() { poisoning, reusing = true, false }
 
+// WithoutPoison is for a benchmark, which would otherwise time the poisoning. No other goroutine may use a buffer until restore is called.
+func WithoutPoison() (restore func()) {
+	was := poisoning
+	poisoning = false
+	return func() { poisoning = was }
+}
+
 func poison(b []byte) {
 	if !poisoning {
 		return

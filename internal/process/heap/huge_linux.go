@@ -41,7 +41,8 @@ func onRequest() bool {
 	return bytes.Contains(setting, []byte("[madvise]")) && os.Getpagesize() == 4<<10
 }
 
-// joinAll notes the ranges that it has joined. Those are tried again each time, since the runtime splits a huge page when it gives a part back.
+// joinAll notes the ranges that it has joined, and leaves those alone until the runtime has split one by giving a part back.
+// Even a join that has nothing to do waits for every core of the machine, and takes from 0.2 to 8 ms.
 func joinAll(ctx context.Context, joined map[uintptr]bool) {
 	scratch, err := unix.Mmap(-1, 0, 2*hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
@@ -55,13 +56,13 @@ func joinAll(ctx context.Context, joined map[uintptr]bool) {
 		if !isResident(at) {
 			delete(joined, at)
 			continue
+		} else if joined[at] {
+			continue
 		}
 		// A fresh page can be slow to touch, and threads would wait for that. The kernel deals out first the page that it was given back last.
 		began := time.Now()
-		if !joined[at] {
-			advise(spare, unix.MADV_POPULATE_WRITE)
-			advise(spare, unix.MADV_DONTNEED)
-		}
+		advise(spare, unix.MADV_POPULATE_WRITE)
+		advise(spare, unix.MADV_DONTNEED)
 		joined[at] = advise(at, unix.MADV_COLLAPSE)
 		if rest := restFactor * time.Since(began); rest > time.Millisecond && !sleep.For(ctx, rest) {
 			return

@@ -1,8 +1,11 @@
 package apijson
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 	"unicode/utf8"
 
@@ -11,12 +14,15 @@ import (
 
 // An Entry has Text if it is UTF-8, and otherwise Base64.
 type Entry struct {
-	Position   uint64  `json:"position"`
-	Text       *string `json:"text,omitempty"`
-	Base64     []byte  `json:"base64,omitempty"`
-	Time       Time    `json:"time"`
-	Fence      uint64  `json:"fence"`
-	Generation uint64  `json:"generation"`
+	Position uint64  `json:"position"`
+	Text     *string `json:"text,omitempty"`
+	Base64   []byte  `json:"base64,omitempty"`
+	// Tag is left out if it is 0. One that jq or JavaScript would round is given a second time, as a string.
+	Tag        *ID    `json:"tag,omitempty"`
+	ExactTag   ID     `json:"tag_str,omitempty,string"`
+	Time       Time   `json:"time"`
+	Fence      uint64 `json:"fence"`
+	Generation uint64 `json:"generation"`
 	// Its atomic batch is from BatchStart to before BatchEnd.
 	BatchStart uint64 `json:"batch_start"`
 	BatchEnd   uint64 `json:"batch_end"`
@@ -24,8 +30,14 @@ type Entry struct {
 	SegmentID uint64 `json:"segment_id,omitempty,string"`
 }
 
-// With returns the entry with its content.
-func (e Entry) With(data []byte) Entry {
+// With returns the entry with its content and its tag.
+func (e Entry) With(data []byte, tag uint64) Entry {
+	if tag != 0 {
+		e.Tag = new(ID(tag))
+	}
+	if tag > 1<<53 {
+		e.ExactTag = ID(tag)
+	}
 	if utf8.Valid(data) {
 		e.Text = new(string(data))
 	} else {
@@ -34,18 +46,43 @@ func (e Entry) With(data []byte) Entry {
 	return e
 }
 
-// ParseEntry returns the content of an [Entry] in JSON. Unlike encoding/json, its decoder refuses text that is not UTF-8 instead of changing it.
-func ParseEntry(line []byte) ([]byte, error) {
-	var e Entry
+// ParseEntry returns the content of an [Entry] in JSON, and its tag if it has one. Unlike encoding/json, its decoder refuses text that is not UTF-8 instead of changing it.
+func ParseEntry(line []byte) (data []byte, tag *uint64, _ error) {
+	var e struct {
+		Entry
+		Tag looseNumber `json:"tag"` // It may have been rounded, even to beyond 64 bits.
+	}
 	switch err := json.Unmarshal(line, &e); {
 	case err != nil:
-		return nil, fmt.Errorf("not an entry in JSON: %w", err)
+		return nil, nil, fmt.Errorf("not an entry in JSON: %w", err)
 	case (e.Text == nil) == (e.Base64 == nil):
-		return nil, errors.New(`an entry in JSON has either "text" or "base64"`)
-	case e.Text != nil:
-		return []byte(*e.Text), nil
+		return nil, nil, errors.New(`an entry in JSON has either "text" or "base64"`)
+	case e.ExactTag != 0:
+		if rounded, err := strconv.ParseFloat(string(e.Tag), 64); err == nil && rounded != float64(e.ExactTag) {
+			return nil, nil, errors.New(`"tag" and "tag_str" differ by more than rounding`)
+		}
+		tag = (*uint64)(&e.ExactTag)
+	case e.Tag != "":
+		number, err := strconv.ParseUint(string(e.Tag), 10, 64)
+		if err != nil {
+			return nil, nil, errors.New("a tag is a whole number from 0 to 2^64 - 1")
+		}
+		tag = &number
 	}
-	return e.Base64, nil
+	if data = e.Base64; e.Text != nil {
+		data = []byte(*e.Text)
+	}
+	return data, tag, nil
+}
+
+// A looseNumber is the text of a number, or of a string.
+type looseNumber string
+
+func (n *looseNumber) UnmarshalJSON(text []byte) error {
+	if string(text) != "null" {
+		*n = looseNumber(cmp.Or(string(bytes.Trim(text, `"`)), `""`))
+	}
+	return nil
 }
 
 // A Time is in RFC 3339. It is in UTC and always has six decimals, so that scripts may compare two as text.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/finding"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -25,6 +26,9 @@ func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api
 		}
 		request := swapRequest(ctx, cmp.Or(req.RequestId, req.Attempt.GetId(), t.NewID()), req.Layout)
 		if req.Source != nil {
+			if req.Source.Compressed && s.Engine.Store.ClusterVersion() >= version.V4 {
+				request.Compress = cmp.Or(request.Compress, api.CompressZstd)
+			}
 			return &api.CreateLogResponse{}, s.Engine.CreateStandby(t, req.Log, request, sourceOf(req.Source))
 		}
 		return &api.CreateLogResponse{}, s.Engine.CreateLog(t, req.Log, request)
@@ -87,7 +91,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 			Pinned: c.Layout.Pin.Nodes(), Older: s.olderThan(log, req.Newest),
 			Policy: describePolicy(c.Policy), Layout: &api.Layout{
 				Protocol: c.Layout.Protocol, Replicas: uint32(c.Layout.Replicas), Stripes: uint32(c.Layout.Stripes), SegmentBytes: c.Layout.SegmentBytes,
-				Commit: c.Layout.CommitRule(),
+				Commit: c.Layout.CommitRule(s.Engine.Store.ClusterVersion()), Compress: c.Layout.Codec(),
 			},
 		}
 		openBytes := log.CommitPoint().Bytes
@@ -110,7 +114,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 // Status implements [api.AdminServer].
 func (s *Server) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
 	if caller := auth.From(ctx); caller != nil && caller.Principal() == "" {
-		return s.statusForUnverified()
+		return s.statusForUnverified(ctx)
 	}
 	leader := make(chan string, 1)
 	go func() { leader <- s.MetadataLeader(ctx) }()
@@ -134,11 +138,16 @@ func (s *Server) Status(ctx context.Context, req *api.StatusRequest) (*api.Statu
 }
 
 // statusForUnverified is for a caller whose access token this node cannot check yet. It tells no more than the probes do.
-func (s *Server) statusForUnverified() (*api.StatusResponse, error) {
+func (s *Server) statusForUnverified(ctx context.Context) (*api.StatusResponse, error) {
 	if s.Keyring.Cluster() != "" {
 		return nil, api.Errorf(api.Error_REFUSED, "this node has only just loaded the access tokens; try again")
 	}
-	return withProblem(new(api.StatusResponse), finding.StoreNeverReached.With()), nil
+	return call(ctx, s, func(*loop.Task) (*api.StatusResponse, error) {
+		if needed := s.Engine.VouchNeeded(); len(needed) > 0 {
+			return withProblem(new(api.StatusResponse), needed[0]), nil
+		}
+		return withProblem(new(api.StatusResponse), finding.StoreNeverReached.With()), nil
+	})
 }
 
 func logStatus(l *engine.LogStatus) *api.LogStatus {
@@ -153,7 +162,7 @@ func logStatus(l *engine.LogStatus) *api.LogStatus {
 }
 
 func swapRequest(ctx context.Context, id uint64, l *api.Layout) chain.SwapRequest {
-	return chain.SwapRequest{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Commit: l.GetCommit(), Pin: cmp.Or(l, new(api.Layout)).Pin, Layout: chain.Layout{
+	return chain.SwapRequest{ID: id, By: caller(ctx), Nodes: l.GetNodes(), Commit: l.GetCommit(), Compress: l.GetCompress(), Pin: cmp.Or(l, new(api.Layout)).Pin, Layout: chain.Layout{
 		Protocol: l.GetProtocol(), Replicas: int(l.GetReplicas()), Stripes: int(l.GetStripes()), SegmentBytes: l.GetSegmentBytes(),
 	}}
 }
@@ -181,7 +190,7 @@ func swappingTo(c *chain.Chain) string {
 func (s *Server) describe(segment *chain.Segment) *api.Segment {
 	described := &api.Segment{
 		Number: segment.Number, Start: uint64(segment.Start), Protocol: segment.Placement.Protocol,
-		Sequencer: segment.Sequencer, Nodes: s.Engine.Repairer.Nodes(segment), UnderReplicated: s.Engine.Repairer.UnderReplicated(segment),
+		Holders: segment.Placement.HolderNodes(), Sequencer: segment.Sequencer, Nodes: s.Engine.Repairer.Nodes(segment), UnderReplicated: s.Engine.Repairer.UnderReplicated(segment),
 		Location: segment.Placement.Location, Mirror: chain.ArchivedOf(segment.Placement).Mirror, Moving: segment.Moving != nil,
 		Opened: timestamppb.New(segment.Origin.Time), Reason: segment.Origin.Reason, By: segment.Origin.By,
 	}
@@ -198,6 +207,7 @@ func (s *Server) nodeStatus(n metastore.Node) *api.NodeStatus {
 	p := s.Engine.Peers.Get(n.Name)
 	status := &api.NodeStatus{
 		Name: n.Name, Endpoint: n.Address, Zone: n.Zone, Version: n.Version, MetadataMember: n.Metadata, EtcdMember: n.EtcdMember, FreeBytes: p.Free, UsedBytes: p.Used,
+		Witness: n.Witness,
 	}
 	if p.Up && p.Fsync > 0 {
 		status.Fsync = durationpb.New(p.Fsync)

@@ -26,7 +26,7 @@ func (req *appendRequest) Answered(answers []dedup.Answer, err error) {
 		a.proven = true
 		err = a.answer(req.writer, answers)
 	}
-	a.unanswered -= len(req.Records)
+	a.unanswered, a.asking = a.unanswered-len(req.Records), false
 	a.release(req)
 	if err != nil {
 		a.end(err)
@@ -72,6 +72,10 @@ func (a *appendStream) respond(outcomes []byte) {
 		}
 	}
 	routing := a.route(a.logName, len(outcomes) == 0, &a.routing)
+	// A client that is owed nothing more can move without sending anything again.
+	if routing == nil && len(outcomes) > 0 && a.unanswered == 1 && a.first == nil && a.easing.asks(a.keepalives.clock, &a.easeAgain) {
+		routing = &api.Routing{Endpoints: a.routing.GetEndpoints(), UseSpare: true}
+	}
 	if routing != nil {
 		response = appendFields(response, &api.AppendStreamResponse{Routing: routing})
 	}

@@ -25,7 +25,10 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 	}
 	defer share.drop()
 
-	record, err := newRecord(nil, 0, 0, req.Batch)
+	record, err := newRecord(nil, 0, 0, packTags(req.Batch.GetTags()), req.Batch)
+	if err == nil && hasTags(record) {
+		err = s.requireTags(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -44,9 +47,6 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 
 // ResetFence implements [api.LogServer].
 func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*api.ResetFenceResponse, error) {
-	if _, err := call(ctx, s, func(t *loop.Task) (*api.ResetFenceResponse, error) { return nil, s.Engine.CheckFenceReset(t) }); err != nil {
-		return nil, err
-	}
 	err := s.whenReady(ctx, metastore.NewGeneration, req.Log, req.Attempt, func(t *loop.Task) error {
 		log, err := s.findPinned(t, ref(req))
 		if err != nil {
@@ -168,7 +168,7 @@ func (s *Server) appendOne(ctx context.Context, log engine.Log, name string, rec
 			case attempt > 0 && r.answers[0].Temporary(): // An earlier attempt may land yet.
 				return dedup.Answer{}, api.Errorf(api.Error_UNKNOWN, "%v", failureOf(r.answers[0], name))
 			case attempt > 0 && r.answers[0].Code == api.Error_EXPIRED:
-				r.answers[0].Value = 0
+				r.answers[0] = dedup.Expired
 			}
 			return r.answers[0], nil
 		case <-ctx.Done():

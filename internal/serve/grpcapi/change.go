@@ -21,7 +21,10 @@ func (s *Server) GetRevision(ctx context.Context, _ *api.GetRevisionRequest) (*a
 			return nil, err
 		}
 		revision, err := s.Engine.Store.Revision(t)
-		return &api.GetRevisionResponse{Revision: s.Engine.Store.ForClient(revision), ClusterId: s.Cluster, Principal: auth.From(ctx).Principal()}, err
+		return &api.GetRevisionResponse{
+			Revision: s.Engine.Store.ForClient(revision), ClusterId: s.Cluster, Principal: auth.From(ctx).Principal(),
+			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()),
+		}, err
 	})
 }
 

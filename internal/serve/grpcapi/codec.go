@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"google.golang.org/grpc/encoding"
@@ -55,14 +56,20 @@ func (r encodedResponse) EncodedSize() int { return len(r) }
 
 // Field numbers from log.proto.
 const (
-	responsePosition = 2
-	responseLogID    = 3
-	responseEnd      = 4
-	responseStripes  = 6
-	responseNextSlot = 7
-	responseRouting  = 16
-	responseSpans    = 5
-	responseSegment  = 20
+	responsePosition  = 2
+	responseLogID     = 3
+	responseEnd       = 4
+	responseStripes   = 6
+	responseNextSlot  = 7
+	responseRouting   = 16
+	responseSpans     = 5
+	responseSegment   = 20
+	responseTags      = 11
+	responseNext      = 12
+	responsePositions = 13
+	responsePieces    = 14
+
+	pieceZstd, piecePlainSize = 2, 3
 
 	spanCount, spanTime, spanFence, spanGeneration, spanBatchStart, spanBatchSize = 1, 2, 3, 4, 5, 6
 	timestampSeconds, timestampNanos                                              = 1, 2
@@ -75,8 +82,9 @@ const (
 // written when the transport gives that buffer back.
 type readResponse struct {
 	*gateway.Chunk
-	routing *api.Routing
-	written chan struct{}
+	routing  *api.Routing
+	filtered bool // the read names tags
+	written  chan struct{}
 }
 
 // trailerBytes is a capacity that gRPC thinks worth giving back to a pool.
@@ -93,7 +101,7 @@ func (r *readResponse) Put(b *[]byte) {
 func (r *readResponse) EncodedSize() int { return r.Bytes }
 
 func (r *readResponse) encode() mem.BufferSlice {
-	c, trailer := r.Chunk, r.Get(trailerBytes+len(r.Spans)*maxSpanBytes)
+	c, trailer := r.Chunk, r.Get(trailerBytes+len(r.Spans)*maxSpanBytes+len(r.Tags)+len(r.Positions)*binary.MaxVarintLen64)
 	numbers := appendNumber((*trailer)[:0], responsePosition, uint64(c.Position))
 	if c.LogID != 0 {
 		numbers = appendNumber(numbers, responseLogID, c.LogID)
@@ -107,6 +115,12 @@ func (r *readResponse) encode() mem.BufferSlice {
 	if c.End != nil {
 		numbers = appendNumber(numbers, responseEnd, uint64(*c.End))
 	}
+	if r.filtered {
+		numbers = appendPositions(appendNumber(numbers, responseNext, uint64(c.Next())), c.Positions)
+	}
+	if len(c.Tags) > 0 {
+		numbers = protowire.AppendBytes(protowire.AppendTag(numbers, responseTags, protowire.BytesType), c.Tags)
+	}
 	for i := range c.Spans {
 		numbers = appendSpan(numbers, &c.Spans[i])
 	}
@@ -119,16 +133,59 @@ func (r *readResponse) encode() mem.BufferSlice {
 			Entries: advice.Entries, Committed: advice.Committed, StripeServers: advice.Servers, Batches: advice.Batches, Zones: advice.Zones, Zone: advice.Zone,
 		}))
 	}
-	for _, entries := range c.Pieces {
-		pieces = append(pieces, mem.SliceBuffer(entries))
-	}
+	pieces = appendEntries(pieces, c)
 	*trailer = numbers
 	return append(pieces, mem.NewBuffer(trailer, r))
+}
+
+// appendEntries adds a chunk's entries to a response: as they are, or as api.Pieces if some are compressed.
+func appendEntries(message mem.BufferSlice, c *gateway.Chunk) mem.BufferSlice {
+	if len(c.Frames) == 0 {
+		for _, entries := range c.Pieces {
+			message = append(message, mem.SliceBuffer(entries))
+		}
+		return message
+	}
+	const maxPrefixBytes = 16
+	prefixes := make([]byte, 0, maxPrefixBytes*(len(c.Frames)+len(c.Pieces)))
+	add := func(fields, data []byte) {
+		start := len(prefixes)
+		prefixes = protowire.AppendVarint(protowire.AppendTag(prefixes, responsePieces, protowire.BytesType), uint64(len(fields)+len(data)))
+		prefixes = append(prefixes, fields...)
+		message = append(message, mem.SliceBuffer(prefixes[start:]), mem.SliceBuffer(data))
+	}
+	sent := 0
+	for _, f := range c.Frames {
+		for ; sent < f.After; sent++ {
+			add(nil, c.Pieces[sent])
+		}
+		fields := appendNumber(make([]byte, 0, maxPrefixBytes), piecePlainSize, uint64(f.Plain))
+		add(protowire.AppendVarint(protowire.AppendTag(fields, pieceZstd, protowire.BytesType), uint64(len(f.Data))), f.Data)
+	}
+	for _, entries := range c.Pieces[sent:] {
+		add(nil, entries)
+	}
+	return message
 }
 
 func encodeField(field protowire.Number, message proto.Message) mem.Buffer {
 	encoded, _ := proto.Marshal(message) // Its addresses were valid text in the metadata store.
 	return mem.SliceBuffer(protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), encoded))
+}
+
+func appendPositions(b []byte, positions []batch.Position) []byte {
+	if len(positions) == 0 {
+		return b
+	}
+	size := 0
+	for _, p := range positions {
+		size += protowire.SizeVarint(uint64(p))
+	}
+	b = protowire.AppendVarint(protowire.AppendTag(b, responsePositions, protowire.BytesType), uint64(size))
+	for _, p := range positions {
+		b = protowire.AppendVarint(b, uint64(p))
+	}
+	return b
 }
 
 // maxSpanBytes bounds an encoded span. It is under 128, so each length in one takes a byte.

@@ -85,6 +85,9 @@ func unlessEOF(err error) error {
 // startImport submits a request behind the stream's earlier ones. Unless it fails, the outcome follows.
 func (s *Server) startImport(ctx context.Context, log engine.Log, req *api.ImportRequest, kept *chain.SourceCounts, outcome chan<- error) error {
 	records, end, err := importRecords(req)
+	if err == nil && slices.ContainsFunc(records, hasTags) {
+		err = s.requireTags(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -159,9 +162,12 @@ func importRecords(req *api.ImportRequest) (records []batch.Record, end uint64, 
 	}
 	for i, run := range req.Runs {
 		entries, count, size := batch.LeadingEntries(run.Entries)
-		each := uint64(run.BatchSize)
+		tags, batchSize, err := checkTags(packTags(run.Tags), count, run.BatchSize, "batch_size")
+		each := uint64(batchSize)
 		switch {
-		case size > api.MaxBatchBytes || count > api.MaxBatchEntries || each > api.MaxBatchEntries:
+		case err != nil:
+			return nil, 0, err
+		case size+api.TagBytes(len(run.Tags)) > api.MaxBatchBytes || count > api.MaxBatchEntries || each > api.MaxBatchEntries:
 			return nil, 0, api.Errorf(api.Error_TOO_LARGE, "a run has at most %d bytes in %d entries", api.MaxBatchBytes, api.MaxBatchEntries)
 		case count == 0 || len(entries) != len(run.Entries):
 			return nil, 0, api.Errorf(api.Error_INVALID, "the run at position %d has no entries, or they are malformed", run.Position)
@@ -176,7 +182,7 @@ func importRecords(req *api.ImportRequest) (records []batch.Record, end uint64, 
 		records = append(records, batch.Imported{
 			Position: batch.Position(run.Position), BatchStart: batch.Position(run.BatchStart), Time: batch.Time(run.Time),
 			Segment: run.SegmentId, After: run.AfterSegmentId,
-		}.Mark(batch.Record{Entries: entries, Count: count, Each: int(each), Fence: run.Fence, Generation: run.Generation}))
+		}.Mark(batch.Record{Entries: entries, Tags: tags, Count: count, Each: int(each), Fence: run.Fence, Generation: run.Generation}))
 	}
 	return records, end, nil
 }

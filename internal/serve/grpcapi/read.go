@@ -11,7 +11,9 @@ import (
 	"github.com/switchyard-log/switchyard/internal/flow/quota"
 	"github.com/switchyard-log/switchyard/internal/flow/stripe"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -32,8 +34,8 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 	ctx := stream.Context()
 	var told *api.Routing
 	send := func(chunk *gateway.Chunk) error {
-		response := &readResponse{Chunk: chunk, written: make(chan struct{})}
-		if heartbeat := chunk.Count == 0 && chunk.LogID == 0; (heartbeat || req.Follow) && !req.Stripe {
+		response := &readResponse{Chunk: chunk, filtered: len(req.Tags) > 0, written: make(chan struct{})}
+		if heartbeat := chunk.Next() == chunk.Position && chunk.LogID == 0; (heartbeat || req.Follow) && !req.Stripe {
 			response.routing = s.route(req.Log, heartbeat, &told)
 		}
 		if err := stream.SendMsg(response); err != nil || chunk.Count == 0 {
@@ -49,7 +51,7 @@ func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
 	return s.ReadChunks(ctx, req, send)
 }
 
-// ReadChunks is Read for any transport. An empty chunk is a heartbeat. Send must not succeed while it
+// ReadChunks is Read for any transport. An empty chunk is a heartbeat, or the progress of a filtered read. Send must not succeed while it
 // has the chunk's memory, and must fail once the connection that ctx names is closed. If it fails, it may keep the memory.
 func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func(*gateway.Chunk) error) error {
 	wanted, err := newRange(req)
@@ -79,8 +81,8 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	s.Loop.Post(func() {
 		task = s.Loop.Go(func(t *loop.Task) {
 			defer started()
-			ended <- s.read(t, req, wanted, func(chunk gateway.Chunk) {
-				if chunk.Count > 0 || req.Follow {
+			ended <- s.read(t, req, auth.From(ctx), wanted, func(chunk gateway.Chunk) {
+				if chunk.Next() > chunk.Position || req.Follow {
 					started()
 				}
 				chunk.Refs.Retain() // The task may be cancelled, and the cache may move on, while a transport has the bytes.
@@ -114,7 +116,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 					return err
 				}
 				chunks[i].Refs.Release()
-				next = chunks[i].Position + batch.Position(chunks[i].Count)
+				next = chunks[i].Next()
 			}
 			if !empty {
 				s.Loop.Post(resume)
@@ -140,7 +142,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 }
 
 func newRange(req *api.ReadRequest) (gateway.Range, error) {
-	r := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Last: req.Last, Limit: req.Limit, Follow: req.Follow, Stripe: req.Stripe, ByID: req.LogId != 0}
+	r := gateway.Range{From: (*batch.Position)(req.From), To: (*batch.Position)(req.To), Last: req.Last, Limit: req.Limit, Follow: req.Follow, Stripe: req.Stripe, ByID: req.LogId != 0, Frames: req.AcceptsZstd}
 	if req.From != nil && (req.Since != nil || req.Last != nil) || req.Since != nil && req.Last != nil {
 		return r, api.Errorf(api.Error_INVALID, "a read takes only one of from, since and last")
 	}
@@ -154,6 +156,12 @@ func newRange(req *api.ReadRequest) (gateway.Range, error) {
 	if r.After = req.AfterSegmentId; req.GetAfterSegmentId() != 0 && (req.GetFrom() == 0 || req.Stripe && req.Share == nil) {
 		return r, api.Errorf(api.Error_INVALID, "after_segment_id names the entry before from, so it needs a from above 0, and goes with stripe only in a share")
 	}
+	if len(req.Tags) > api.MaxReadTags {
+		return r, api.Errorf(api.Error_TOO_LARGE, "a read names at most %d tags", api.MaxReadTags)
+	}
+	if r.Filter = virtuallog.NewFilter(req.Tags); r.Filter != nil && req.GetLast() > 0 {
+		return r, api.Errorf(api.Error_INVALID, "in a read that names tags, last can only be 0; give from or since instead")
+	}
 	if req.Since != nil {
 		if !req.Since.IsValid() {
 			return r, api.Errorf(api.Error_INVALID, "since is not a time between the years 1 and 9999")
@@ -163,17 +171,28 @@ func newRange(req *api.ReadRequest) (gateway.Range, error) {
 	return r, nil
 }
 
-func (s *Server) read(t *loop.Task, req *api.ReadRequest, wanted gateway.Range, deliver func(gateway.Chunk)) error {
+func (s *Server) read(t *loop.Task, req *api.ReadRequest, reader *auth.Caller, wanted gateway.Range, deliver func(gateway.Chunk)) error {
 	log, err := s.findPinned(t, ref(req))
 	if err != nil {
 		return err
 	}
-	began := false
+	if wanted.Filter != nil {
+		if err := s.Engine.RequireTags(t); err != nil {
+			return err
+		}
+	}
+	began, mayDropTags := false, !req.KnowsTags && wanted.Filter == nil && req.AfterSegmentId != nil
 	for chunk, err := range log.Read(t, wanted) {
 		if err != nil && !began && log.Deleted() {
-			return s.read(t, req, wanted, deliver) // Another log may have had the name all along.
+			return s.read(t, req, reader, wanted, deliver) // Another log may have had the name all along.
 		} else if err != nil {
 			return err
+		}
+		if mayDropTags && len(chunk.Tags) > 0 {
+			if err := log.RefuseOldCopier(t, reader.Principal()); err != nil {
+				return err
+			}
+			mayDropTags = false
 		}
 		began = true
 		deliver(chunk)
@@ -201,7 +220,7 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 				Epoch: tail.Epoch, LogId: log.Chain().ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
 				BindsStreams: s.Engine.Store.ClusterVersion() >= version.V4,
 				AncestorIds:  s.Ancestors(), IgnoredIds: s.Engine.Store.Restoration().Descent.Ignored(), LostTo: uint64(log.Chain().LostTo),
-				Copy: copyState(log.Chain().Open().Source, tail),
+				Copy: copyState(log.Chain().Open().Source, tail), CompressionRatio: tail.Ratio, Compressed: log.Chain().Layout.Compress,
 			}, nil
 		}
 	})

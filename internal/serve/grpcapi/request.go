@@ -15,9 +15,10 @@ import (
 
 // Field numbers from log.proto.
 const (
-	requestBatches, requestSettled, requestPipelineStart, requestIndependent = 3, 4, 6, 7
+	requestBatches, requestSettled, requestPipelineStart, requestIndependent, requestOnlyAsks = 3, 4, 6, 7, 24
 
 	batchSequence, batchExpectTail, batchFence, batchGeneration, batchEntriesEach, batchDivisible = 2, 3, 4, 5, 6, 7
+	batchTags                                                                                     = 8
 )
 
 // An appendRequest is an api.AppendStreamRequest whose batches are records already, with only their writer missing.
@@ -32,6 +33,7 @@ type appendRequest struct {
 	stream *appendStream
 	// unread is set if only the message's size is known, and pauses if the stream is not read again until this request has been let in.
 	unread, pauses bool
+	tagged         bool // some record has tags
 	// cost is what the request counts for. Its entries point into the message, and so keep all of that, padding too.
 	cost int
 
@@ -81,6 +83,8 @@ func (req *appendRequest) decode(b *buffer.Buffer) error {
 			req.PipelineStart = value
 		case field == requestIndependent && kind == protowire.VarintType:
 			req.Independent = value != 0
+		case field == requestOnlyAsks && kind == protowire.VarintType:
+			req.OnlyAsks = value != 0
 		default:
 			others = append(others, message[:n]...)
 		}
@@ -126,16 +130,20 @@ func (req *appendRequest) decodeBatch(encoded []byte) error {
 		req.last = api.Errorf(api.Error_TOO_LARGE, "a request has at most %d batches", api.MaxUnanswered)
 		return nil
 	}
-	// Every encoder puts the entries first, and only numbers after them. But none has to, so the generated code takes any other batch.
+	// Every encoder puts the entries first, and only numbers and packed tags after them. But none has to, so the generated code takes any other batch.
 	leading, count, size := batch.LeadingEntries(encoded)
 	var (
 		numbers                api.Batch
 		expectTail, generation uint64
+		tags                   batch.Tags
 	)
 	b, rest := &numbers, encoded[len(leading):]
 	for len(rest) > 0 {
 		field, kind, value, n := consumeField(rest)
-		if n < 0 || kind != protowire.VarintType || field < batchSequence || field > batchDivisible {
+		if field == batchTags && kind == protowire.BytesType && tags == nil && value%batch.TagSize == 0 {
+			tags, rest = rest[n-int(value):n], rest[n:]
+			continue
+		} else if n < 0 || kind != protowire.VarintType || field < batchSequence || field > batchDivisible {
 			break
 		}
 		switch rest = rest[n:]; field {
@@ -161,31 +169,35 @@ func (req *appendRequest) decodeBatch(encoded []byte) error {
 		} else if err != nil {
 			return err
 		}
-		b = whole
+		b, tags = whole, packTags(whole.Tags)
 	}
-	record, err := newRecord(leading, count, size, b)
+	record, err := newRecord(leading, count, size, tags, b)
 	if req.last = err; err == nil {
-		req.Records = append(req.Records, record)
+		req.Records, req.tagged = append(req.Records, record), req.tagged || len(record.Tags) > 0
 	}
 	return nil
 }
 
-// newRecord checks a batch that has encoded entries ahead of its own.
-func newRecord(entries batch.Entries, count, size int, b *api.Batch) (batch.Record, error) {
+// newRecord checks a batch that has encoded entries ahead of its own, and whose tags have been encoded.
+func newRecord(entries batch.Entries, count, size int, tags batch.Tags, b *api.Batch) (batch.Record, error) {
 	for _, entry := range b.GetEntries() {
 		count, size = count+1, size+len(entry)
 	}
-	if size > api.MaxBatchBytes || count > api.MaxBatchEntries {
+	if size += api.TagBytes(len(tags) / batch.TagSize); size > api.MaxBatchBytes || count > api.MaxBatchEntries {
 		return batch.Record{}, api.Errorf(api.Error_TOO_LARGE,
 			"%d bytes in %d entries are over the limit of one append, %d bytes in %d entries",
 			size, count, api.MaxBatchBytes, api.MaxBatchEntries)
 	}
-	each := int(b.GetEntriesEach())
+	tags, entriesEach, err := checkTags(tags, count, b.GetEntriesEach(), "entries_each")
+	if err != nil {
+		return batch.Record{}, err
+	}
+	each := int(entriesEach)
 	if each > 0 && (each > count || count%each != 0) {
-		return batch.Record{}, api.Errorf(api.Error_INVALID, "%d entries cannot be batches of %d entries each", count, b.GetEntriesEach())
+		return batch.Record{}, api.Errorf(api.Error_INVALID, "%d entries cannot be batches of %d entries each", count, each)
 	}
 	r := batch.Record{
-		Sequence: b.GetSequence(), Fence: b.GetFence(), Count: count, Each: each, Entries: entries.Append(b.GetEntries()...),
+		Sequence: b.GetSequence(), Fence: b.GetFence(), Count: count, Each: each, Entries: entries.Append(b.GetEntries()...), Tags: tags,
 		ExpectTail: batch.Position(b.GetExpectTail()), Conditional: b != nil && b.ExpectTail != nil,
 		Generation: b.GetGeneration(), HasGeneration: b.GetFence() > 0 || b != nil && b.Generation != nil,
 		Divisible: b.GetDivisible() && 0 < each && each < count,

@@ -3,8 +3,10 @@ package grpcapi
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/process/prefetch"
+	"github.com/switchyard-log/switchyard/loop"
 )
 
 const (
@@ -18,6 +20,7 @@ const (
 // A round is the requests that one goroutine has read in one pass over its streams. The loop gets them in one post.
 type round struct {
 	requests []*appendRequest
+	posted   time.Time
 	run      func() // is takeIn, bound once
 }
 
@@ -50,7 +53,13 @@ func (a *appendStream) dequeued(req *appendRequest) {
 	a.readAhead.Add(-int64(req.cost))
 }
 
+func (r *round) post(to *loop.Live) {
+	r.posted = time.Now()
+	to.Post(r.run)
+}
+
 func (r *round) takeIn() {
+	waited := time.Since(r.posted)
 	for group := range slices.Chunk(r.requests, prefetch.Group) {
 		for _, req := range group {
 			prefetch.Of(req).Fetch()
@@ -63,6 +72,7 @@ func (r *round) takeIn() {
 			prefetch.Of(req.stream.writer).Fetch()
 		}
 		for _, req := range group {
+			req.Delays.Loop = waited
 			req.stream.add(req)
 		}
 	}

@@ -54,7 +54,8 @@ func (s *Server) publishRoutes(t *loop.Task) {
 		own, _ := s.Engine.Store.Node(s.Engine.Name)
 		r.endpoint = own.Address
 		s.publish(r)
-		if routes.Settled {
+		s.easing.review(t.Now(), s.Engine.Name, s.Engine.Peers.All(), int(s.watchers.count.Load()), s.spreadEach())
+		if routes.Settled && s.easing.since.IsZero() {
 			changed.WaitFor(t, t.UntilBeat(api.Keepalive))
 		} else {
 			changed.WaitFor(t, reviewRoutesEvery)

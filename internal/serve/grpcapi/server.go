@@ -67,6 +67,7 @@ type Server struct {
 	refusals  atomic.Uint64
 	// These belong to the loop. A response is encoded in place, and then waits for the next flush.
 	keepalives keepalives
+	easing     easing
 	response   []byte
 	unflushed  direct.Output
 	nextFlush  loop.Alarm

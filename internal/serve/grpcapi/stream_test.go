@@ -2,6 +2,7 @@ package grpcapi_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -69,5 +70,45 @@ func TestBacklogsBeyondTheCreditLandWholeAndInOrder(t *testing.T) {
 		}
 		require.Equal(t, found, answers)
 		require.EqualValues(t, streams*each, d.tail())
+	})
+}
+
+// The question waits at the gateway for another writer's answer, and the batch behind it would not have to.
+func TestAQuestionThatTheNodeAnswersByItselfIsNotOvertaken(t *testing.T) {
+	byEither(t, func(t *testing.T, d *bareConn) {
+		d.cluster.Kill("n2", "n3")
+		held := d.send("other", batch(0, "held"))
+		_, err := held.Recv() // The keepalive shows that the gateway has the append.
+		require.NoError(t, err)
+		stream, err := d.AppendStream(d.ctx)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&api.AppendStreamRequest{
+			Log: "log", Writer: &api.Writer{Name: "named"}, Batches: []*api.Batch{{Sequence: math.MaxUint64}}, OnlyAsks: true, Independent: true,
+		}))
+		require.NoError(t, stream.Send(&api.AppendStreamRequest{Batches: []*api.Batch{batch(0, "behind")}}))
+		_, err = stream.Recv()
+		require.NoError(t, err)
+		d.cluster.Restart("n2", "n3")
+		answers, end := outcomes(stream)
+		require.Zero(t, end)
+		require.Equal(t, []string{"OUT_OF_SEQUENCE", "1"}, answers)
+	})
+}
+
+func TestAProbeIsAnsweredWhileAnAppendWaits(t *testing.T) {
+	byEither(t, func(t *testing.T, d *bareConn) {
+		const probes = 50 // Keepalives alone would take longer than the node holds an append.
+		d.cluster.Kill("n2", "n3")
+		stream, err := d.AppendStream(d.ctx)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&api.AppendStreamRequest{Log: "log", Writer: &api.Writer{Name: "w"}, Batches: []*api.Batch{batch(0, "held")}}))
+		for range probes {
+			require.NoError(t, stream.Send(new(api.AppendStreamRequest)))
+		}
+		for range probes {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			require.Empty(t, response.Outcomes)
+		}
 	})
 }

@@ -34,7 +34,7 @@ func (a *appendStream) post(req *appendRequest) {
 	r := newRound()
 	req.pauses = true
 	r.add(a, req)
-	a.Loop.Post(r.run)
+	r.post(a.Loop)
 }
 
 // A polledStream is an append stream on a polled connection.
@@ -77,7 +77,7 @@ type pollersRounds struct {
 func (p *pollersRounds) End() {
 	if r := p.current; len(r.requests) > 0 {
 		p.current = newRound()
-		p.loop.Post(r.run)
+		r.post(p.loop)
 	}
 }
 

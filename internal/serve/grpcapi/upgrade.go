@@ -1,7 +1,6 @@
 package grpcapi
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -19,8 +18,7 @@ func (s *Server) ConfirmUpgrade(ctx context.Context, req *api.ConfirmUpgradeRequ
 			if err := s.Engine.Store.Sync(t); err != nil || s.Engine.Store.ClusterVersion() >= version.Newest {
 				return err
 			}
-			_, err := s.Engine.FastLogs(req.KeepFast)
-			return cmp.Or(err, s.Engine.CheckUpgrade())
+			return s.Engine.CheckUpgrade()
 		})
 		if err != nil {
 			return nil, err
@@ -30,28 +28,31 @@ func (s *Server) ConfirmUpgrade(ctx context.Context, req *api.ConfirmUpgradeRequ
 		store := s.Engine.Store
 		err := store.Sync(t)
 		if err == nil && store.ClusterVersion() < version.Newest {
-			err = s.confirmUpgrade(t, req, caller(ctx))
+			err = s.confirmUpgrade(t, req)
 		}
 		return &api.ConfirmUpgradeResponse{ClusterVersion: uint32(store.ClusterVersion())}, err
 	})
 }
 
-// confirmUpgrade changes the logs' rules before the version, so that a call which is cut short can be repeated.
-func (s *Server) confirmUpgrade(t *loop.Task, req *api.ConfirmUpgradeRequest, by string) error {
-	fast, err := s.Engine.FastLogs(req.KeepFast)
-	if err := cmp.Or(err, s.Engine.CheckUpgrade()); err != nil {
+func (s *Server) confirmUpgrade(t *loop.Task, req *api.ConfirmUpgradeRequest) error {
+	if err := s.Engine.CheckUpgrade(); err != nil {
 		return err
 	} else if !req.Confirmed {
 		return unconfirmed("this %sraises the cluster version from %d to %d, after which no node can go back to an older build",
-			describeRuleChange(fast), s.Engine.Store.ClusterVersion(), version.Newest)
-	} else if err := s.Engine.LeaveFastRule(t, fast, by); err != nil {
-		return err
+			describeRuleChange(s.Engine.Store), s.Engine.Store.ClusterVersion(), version.Newest)
 	}
 	return s.Engine.ConfirmUpgrade(t)
 }
 
-func describeRuleChange(logs []string) string {
+// describeRuleChange names the logs whose commit rule changes with the default.
+func describeRuleChange(store *metastore.Store) string {
 	const spelled = 10
+	var logs []string
+	for _, c := range store.Chains() {
+		if c.Layout.CommitRule(store.ClusterVersion()) != c.Layout.CommitRule(version.Newest) {
+			logs = append(logs, c.Name)
+		}
+	}
 	if len(logs) == 0 {
 		return ""
 	}
@@ -59,5 +60,5 @@ func describeRuleChange(logs []string) string {
 	if len(logs) > spelled {
 		list += fmt.Sprintf(" and %d others", len(logs)-spelled)
 	}
-	return fmt.Sprintf("moves the logs that have the fast commit rule and are not named to keep it (%s) to the default, and ", list)
+	return fmt.Sprintf("gives the new default commit rule, fast, to the logs that you have not swapped with '--commit witnessed' since the upgrade (%s), and ", list)
 }

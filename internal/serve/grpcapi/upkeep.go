@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -123,8 +122,6 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 		}
 		if err := policy.Check(); err != nil {
 			return nil, err
-		} else if policy.AdminsOnly && s.Engine.Store.ClusterVersion() < version.V3 {
-			return nil, api.Errorf(api.Error_INVALID, "admins_only needs cluster version 3: run 'switchyard upgrade confirm'")
 		}
 		if !req.Confirmed {
 			if err := allWarnings(s.warnOfPolicy(t, req.Log, policy), s.warnOfArchivePolicy(t, req.Log, policy.Archive)); err != nil {

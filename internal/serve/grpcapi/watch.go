@@ -266,15 +266,19 @@ func (w *watcher) respond() error {
 	return w.stream.Send(response)
 }
 
+// spreadEach is the time that this node allows for each client that is to make a new spare.
+func (s *Server) spreadEach() time.Duration {
+	if s.Keyring != nil {
+		return spreadPerTLSClient
+	}
+	return spreadPerClient
+}
+
 // news is what the watchers of a node are told now.
 func (s *Server) news(node string) *api.WatchNodeResponse {
-	spread := spreadPerClient
-	if s.Keyring != nil {
-		spread = spreadPerTLSClient
-	}
 	response := &api.WatchNodeResponse{
 		Node: s.Engine.Name, Serving: s.serving(), InTouch: s.inTouch(),
-		SpreadMs: uint32(s.watchers.count.Load() * int64(spread) / int64(time.Millisecond)),
+		SpreadMs: uint32(s.watchers.count.Load() * int64(s.spreadEach()) / int64(time.Millisecond)),
 	}
 	if s.HandshakeBacklog != nil {
 		response.HandshakeBacklogMs = uint32(s.HandshakeBacklog().Milliseconds())

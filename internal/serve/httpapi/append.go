@@ -14,6 +14,7 @@ import (
 
 type appendBody struct {
 	Entries    entries    `json:"entries"`
+	Tags       tags       `json:"tags"`
 	Writer     string     `json:"writer"`
 	Sequence   *uint64    `json:"sequence"`
 	Epoch      *uint64    `json:"epoch"`
@@ -49,6 +50,9 @@ func appendEntries(c *call) (any, error) {
 	req := &api.AppendRequest{Log: c.log(), Settled: body.Settled, Batch: &api.Batch{
 		Entries: body.Entries, ExpectTail: body.ExpectTail, Fence: body.Fence, Generation: body.Generation,
 	}}
+	if len(body.Tags) > 0 {
+		req.Batch.Tags, req.Batch.EntriesEach = body.Tags, api.HasTags
+	}
 	switch key, named := c.Header.Get("Idempotency-Key"), body.Writer != ""; {
 	case body.Entries == nil:
 		return nil, api.Errorf(api.Error_INVALID, `an append needs "entries"`)
@@ -89,6 +93,26 @@ func (e *entries) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 			return err
 		}
 		*e = append(*e, next)
+	}
+	_, err := decoder.ReadToken()
+	return err
+}
+
+// tags are a list of numbers, each of which may be written as a string.
+type tags []uint64
+
+// UnmarshalJSONFrom stops at the limit, as that of [entries] does.
+func (t *tags) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	malformed := errors.New(`"tags" is a list of whole numbers from 0 to 2^64 - 1, one for each entry`)
+	if open, _ := decoder.ReadToken(); open.Kind() != '[' {
+		return malformed
+	}
+	for decoder.PeekKind() != ']' {
+		var tag apijson.ID
+		if len(*t) == api.MaxBatchEntries || decoder.PeekKind() == 'n' || json.UnmarshalDecode(decoder, &tag) != nil {
+			return malformed
+		}
+		*t = append(*t, uint64(tag))
 	}
 	_, err := decoder.ReadToken()
 	return err

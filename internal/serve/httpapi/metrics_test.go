@@ -83,6 +83,9 @@ func TestTheAlertsGrafanaAndTheDocumentNameMetricsThatExist(t *testing.T) {
 	cluster, sites := start(t)
 	require.NoError(t, cluster.Client().CreateStandby(t.Context(), "spare", &api.Source{Log: "a", LogId: 1}, &api.Layout{Nodes: []string{"n1"}}))
 	s := sites["n1"]
+	s.ok(t, "PUT /v1/logs/compressed", `{"nodes": ["n1"], "compress": "zstd"}`)
+	_, err := cluster.Client().Log("compressed").Append(t.Context(), make([]byte, 1<<16))
+	require.NoError(t, err)
 	s.ok(t, "PUT /v1/logs/a", `{"nodes": ["n1"]}`)
 	s.ok(t, "PUT /v1/logs/a/cursors/c", "")
 	s.ok(t, "PUT /v1/quotas/a", `{"bytes_per_second": 1000000, "stored_bytes": 1000000}`)

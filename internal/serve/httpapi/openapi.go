@@ -89,6 +89,9 @@ func operations(s apijson.Schemas) []operation {
 	for _, name := range []protoreflect.Name{"from", "since", "last", "to", "limit", "follow", "log_id", "after_segment_id"} {
 		read = append(read, parameter("query", string(name), s.Field(new(api.ReadRequest).ProtoReflect().Descriptor(), name)))
 	}
+	read = append(read,
+		parameter("query", "tag", object{"type": "array", "items": object{"type": "number"}, "maxItems": api.MaxReadTags, "description": "Read only the entries that have one of these tags. Limit then counts those, and last can only be 0."}),
+		parameter("query", "progress", object{"type": "boolean", "description": `With tag: whenever the read has passed entries of other tags, and at the start of one with last, add a line like {"next":9}, which has the from with which to resume. It has a segment_id if entries do.`}))
 	return []operation{
 		{"GET /v1/status", "getStatus", "Show the nodes, the logs, and what is stuck and why", inQuery(&api.StatusRequest{}), nil, answer(&api.StatusResponse{})},
 		{"GET /v1/logs", "listLogs", "List the logs", inQuery(&api.ListLogsRequest{}), nil, answer(&api.ListLogsResponse{})},
@@ -137,13 +140,18 @@ func handwrittenSchemas() apijson.Schemas {
 			"type": "array", "maxItems": api.MaxBatchEntries, "description": "Up to 1 MiB in all. They get consecutive positions, all of them or none.",
 			"items": object{"oneOf": []object{{"type": "string"}, apijson.Ref("BinaryEntry")}},
 		},
+		"tags": object{
+			"type": "array", "maxItems": api.MaxBatchEntries, "description": "One for each entry, by which readers can choose it. Each has 64 bits, and may be written as a string.",
+			"items": object{"anyOf": []object{{"type": "string"}, {"type": "number"}}},
+		},
 		"writer": field(&api.Writer{}, "name"), "epoch": field(&api.Writer{}, "epoch"), "sequence": field(&api.Batch{}, "sequence"),
 		"settled": field(&api.AppendStreamRequest{}, "settled"), "expect_tail": field(&api.Batch{}, "expect_tail"),
 		"fence": field(&api.Batch{}, "fence"), "generation": field(&api.Batch{}, "generation"), "log_id": field(&api.Writer{}, "log_id"),
 	}}
 	s["Entry"] = object{"type": "object", "required": []string{"position", "time", "fence", "generation", "batch_start", "batch_end"}, "properties": object{
 		"position": number(""), "text": text("", "The entry, if it is UTF-8."), "base64": text("byte", "The entry, if it is not."),
-		"time":  text("date-time", "When it was given its position. It never falls along the log, and is never ahead of the clocks of a majority of the nodes."),
+		"time": text("date-time", "When it was given its position. It never falls along the log, and is never ahead of the clocks of a majority of the nodes."),
+		"tag":  object{"type": "number", "description": "Its tag, unless that is 0."}, "tag_str": text("", "The same tag, if a parser might round it."),
 		"fence": number("The fence that it was appended with."), "generation": number("That fence's generation."),
 		"batch_start": number("The position at which its atomic batch starts."), "batch_end": number("The position before which that batch ends."),
 		"segment_id": object{"type": "string", "description": "The after_segment_id with which to resume behind this entry. Only a read with that parameter gets it."},

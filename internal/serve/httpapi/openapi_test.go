@@ -87,7 +87,7 @@ func TestTheOpenAPIDescriptionFitsARunningNode(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(call(200, "GET /v1/revision", "")), &answer))
 		return "revision=" + answer.Revision.String()
 	}
-	const layout = `{"protocol": "striped", "replicas": 3, "stripes": 2, "nodes": ["n1"], "segment_bytes": 8000000, "pin": false, "commit": "witnessed"}`
+	const layout = `{"protocol": "striped", "replicas": 3, "stripes": 2, "nodes": ["n1"], "segment_bytes": 8000000, "pin": false, "commit": "witnessed", "compress": "zstd"}`
 	call(200, "PUT /v1/logs/a?confirmed=true&"+revision(), layout)
 	var tail struct {
 		LogID json.Number `json:"log_id"`
@@ -95,11 +95,12 @@ func TestTheOpenAPIDescriptionFitsARunningNode(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(call(200, "GET /v1/logs/a/tail", "")), &tail))
 	logID := `, "log_id": ` + tail.LogID.String() + "}"
 	call(200, "POST /v1/logs/a/entries", `{"entries": ["text", {"base64": "/w=="}]`+logID, "Idempotency-Key", "k")
-	call(200, "POST /v1/logs/a/entries", `{"entries": ["x"], "writer": "w", "sequence": 0, "epoch": 0, "settled": 0, "expect_tail": 2, "fence": 1, "generation": 0}`)
+	call(200, "POST /v1/logs/a/entries", `{"entries": ["x"], "tags": ["18446744073709551615"], "writer": "w", "sequence": 0, "epoch": 0, "settled": 0, "expect_tail": 2, "fence": 1, "generation": 0}`)
 	call(409, "POST /v1/logs/a/entries", `{"entries": []}`)
 	call(200, "GET /v1/logs/a/entries?from=0&to=3&follow=true&after_segment_id=0&log_id="+tail.LogID.String(), "")
 	require.Contains(t, call(200, "GET /v1/logs/a/entries?last=2&limit=1", ""), `"position":1,"base64":"/w=="`)
 	require.Contains(t, call(200, "GET /v1/logs/a/entries?since=1970-01-01T02:00:00%2B02:00", ""), `"position":0`)
+	require.Contains(t, call(200, "GET /v1/logs/a/entries?from=2&tag=7&tag=18446744073709551615&progress=true", ""), `"position":2`)
 	call(400, "GET /v1/logs/a/entries?from=1&last=1", "")
 	call(200, "POST /v1/logs/a/swap?confirmed=true&"+revision(), layout)
 	call(200, "POST /v1/logs/a/reset-fence?"+revision(), `{"generation": 0, "fence": 0`+logID)

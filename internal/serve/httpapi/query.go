@@ -24,7 +24,7 @@ var described = sync.OnceValue(func() map[string]operation {
 	return all
 })
 
-// parseQuery returns a request's parameters, each of which its route takes, and has one value of the right type.
+// parseQuery returns a request's parameters, each of which its route takes, and has one value of the right type. A list of numbers may have several.
 func parseQuery(r *http.Request) (url.Values, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
@@ -47,6 +47,12 @@ func parseQuery(r *http.Request) (url.Values, error) {
 			return nil, api.Errorf(api.Error_INVALID, "this call takes no query, and has %.50q", name)
 		case i < 0:
 			return nil, api.Errorf(api.Error_INVALID, "this call's query takes %s, not %.50q", strings.Join(names, ", "), name)
+		case kinds[i] == "array":
+			for _, value := range values {
+				if _, err := strconv.ParseUint(value, 10, 64); err != nil {
+					return nil, api.Errorf(api.Error_INVALID, "%s cannot be %.50q", name, value)
+				}
+			}
 		case len(values) > 1:
 			return nil, api.Errorf(api.Error_INVALID, "%s is given more than once", name)
 		case kinds[i] == "integer" || kinds[i] == "number":

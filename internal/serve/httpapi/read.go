@@ -29,7 +29,7 @@ const logIDHeader = "Log-Id"
 // ignores the line still cannot take part of a range for all of it.
 func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 	n := s.node.Load()
-	req, err := readRequest(r)
+	req, showProgress, err := readRequest(r)
 	if n == nil {
 		err = s.starting()
 	}
@@ -47,7 +47,10 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 		if chunk.LogID != 0 {
 			w.Header().Set(logIDHeader, strconv.FormatUint(chunk.LogID, 10))
 		}
-		if chunk.Count == 0 && !wrote.IsZero() {
+		// A reader that starts at the tail could not otherwise resume without skipping what came meanwhile.
+		startsAtTail := chunk.LogID != 0 && req.Last != nil
+		passed := showProgress && (startsAtTail || chunk.Skipped > 0 && (chunk.Count == 0 || chunk.PositionOf(chunk.Count-1)+1 < chunk.Next()))
+		if chunk.Count == 0 && !passed && !wrote.IsZero() {
 			if time.Since(wrote) < keepAlive {
 				return nil
 			}
@@ -55,6 +58,9 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 		}
 		if err := encodeChunk(encoder, chunk); err != nil {
 			return err
+		}
+		if passed {
+			_ = encoder.Encode(progress{uint64(chunk.Next()), chunk.Segment}) // Flush fails if this does.
 		}
 		wrote = time.Now()
 		return controller.Flush()
@@ -69,24 +75,31 @@ func (s *Site) readEntries(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// progress is the line that says how far a filtered read has got beyond its last entry.
+type progress struct {
+	Next      uint64 `json:"next"`
+	SegmentID uint64 `json:"segment_id,omitempty,string"`
+}
+
 func encodeChunk(encoder *json.Encoder, chunk *gateway.Chunk) error {
 	var (
 		span      batch.Span // with the count that is left of it
 		described apijson.Entry
 	)
-	position, spans := chunk.Position, chunk.Spans
+	i, spans := 0, chunk.Spans
 	for _, piece := range chunk.Pieces {
 		for data := range piece.All() {
 			if span.Count == 0 {
 				span, spans = spans[0], spans[1:]
 				described = apijson.Entry{Time: apijson.NewTime(span.Time.UTC()), Fence: span.Fence, Generation: span.Generation, SegmentID: chunk.Segment}
 			}
+			position := chunk.PositionOf(i)
 			start, end := span.Batch(position)
 			described.Position, described.BatchStart, described.BatchEnd = uint64(position), uint64(start), uint64(end)
-			if err := encoder.Encode(described.With(data)); err != nil {
+			if err := encoder.Encode(described.With(data, uint64(chunk.Tags.At(i)))); err != nil {
 				return err
 			}
-			position, span.Count = position+1, span.Count-1
+			i, span.Count = i+1, span.Count-1
 		}
 	}
 	return nil
@@ -101,18 +114,18 @@ func hasBody(r *http.Request) bool {
 	return err != io.EOF
 }
 
-func readRequest(r *http.Request) (*api.ReadRequest, error) {
+func readRequest(r *http.Request) (_ *api.ReadRequest, showProgress bool, _ error) {
 	if !r.ProtoAtLeast(1, 1) { // Without chunks, the close of the connection is all that ends an answer.
-		return nil, api.Errorf(api.Error_INVALID, "a read needs HTTP/1.1, since over 1.0 one that is cut short looks whole; in nginx, set proxy_http_version 1.1")
+		return nil, false, api.Errorf(api.Error_INVALID, "a read needs HTTP/1.1, since over 1.0 one that is cut short looks whole; in nginx, set proxy_http_version 1.1")
 	}
 	if hasBody(r) {
-		return nil, errNoBodyTaken
+		return nil, false, errNoBodyTaken
 	}
 	query, err := parseQuery(r)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	req := &api.ReadRequest{Log: r.PathValue("log")}
+	req := &api.ReadRequest{Log: r.PathValue("log"), KnowsTags: true}
 	for name := range query {
 		value := query.Get(name)
 		number, err := strconv.ParseUint(value, 10, 64)
@@ -133,15 +146,25 @@ func readRequest(r *http.Request) (*api.ReadRequest, error) {
 			// The plus of a time zone becomes a space unless it is escaped, and no time has a space of its own.
 			var since time.Time
 			if since, err = time.Parse(time.RFC3339, strings.ReplaceAll(value, " ", "+")); err != nil {
-				return nil, api.Errorf(api.Error_INVALID, "since takes a time like 2026-03-01T09:30:00Z, not %.50q", value)
+				return nil, false, api.Errorf(api.Error_INVALID, "since takes a time like 2026-03-01T09:30:00Z, not %.50q", value)
 			}
 			req.Since = timestamppb.New(since)
+		case "tag":
+			for _, value := range query[name] {
+				tag, _ := strconv.ParseUint(value, 10, 64) // parseQuery has checked each.
+				req.Tags = append(req.Tags, tag)
+			}
+		case "progress":
+			showProgress, err = strconv.ParseBool(value)
 		case "follow":
 			req.Follow, err = strconv.ParseBool(value)
 		}
 		if err != nil {
-			return nil, api.Errorf(api.Error_INVALID, "%s cannot be %.50q", name, value)
+			return nil, false, api.Errorf(api.Error_INVALID, "%s cannot be %.50q", name, value)
 		}
 	}
-	return req, nil
+	if showProgress && req.Tags == nil {
+		return nil, false, api.Errorf(api.Error_INVALID, "progress goes with tag")
+	}
+	return req, showProgress, nil
 }

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +57,9 @@ type Config struct {
 	NodeInfo http.HandlerFunc
 	// WhyNotReady, if set, gives the end of the error that says that the node is starting.
 	WhyNotReady func() string
-	Logger      *slog.Logger
+	// NoClients, if set, is the answer to every request that is not for a report or a probe.
+	NoClients error
+	Logger    *slog.Logger
 }
 
 // A Site serves one node's HTTP port, from before the node has found its cluster.
@@ -122,6 +125,9 @@ func (s *Site) Drain() { s.draining.Store(true) }
 func (s *Site) Server() *http.Server {
 	mux, classes := http.NewServeMux(), map[string]admission.Class{}
 	for _, r := range s.routes() {
+		if s.config.NoClients != nil && r.class != admission.Local && (r.class != admission.Report || !strings.HasPrefix(r.pattern, "GET ")) {
+			r.handle = func(w http.ResponseWriter, _ *http.Request) { fail(w, s.config.NoClients) }
+		}
 		mux.Handle(r.pattern, s.guard(r.need, r.handle))
 		classes[r.pattern] = r.class
 	}

@@ -41,6 +41,8 @@ type NodeActivity struct {
 	Incarnation string `json:"incarnation"`
 	// Tails are those of the one log and of the logs that are awake, if the node sequences them.
 	Tails map[string]batch.Position `json:"tails"`
+	// CompressionRatio is that of the one log, if the node sequences it and knows one.
+	CompressionRatio float64 `json:"compression_ratio,omitempty"`
 
 	// The rest is about the one log, at this node's gateway.
 	Entries     uint64   `json:"entries"`
@@ -94,6 +96,9 @@ func (m *Monitor) serveActivity(t *loop.Task, _ string, req *activityRequest) (*
 		if own := e.Sequencers.Sequencer(each); own != nil {
 			a.Tails[each.Name()] = own.CommitPoint().Position
 		}
+	}
+	if own := e.Sequencers.Sequencer(log); own != nil {
+		a.CompressionRatio = own.CompressionRatio()
 	}
 	for r := range e.Gateway.Readers() {
 		if r.Log == log {

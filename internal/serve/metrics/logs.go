@@ -40,6 +40,7 @@ func (m *Monitor) sampleLogs(t *loop.Task, report *engine.ClusterStatus) (all lo
 		logLatency  = all.gauge("log_latency_p99_seconds", "How long all gateways held appends, over the last few seconds.")
 		logBacklog  = all.gauge("log_backlog_entries", "Entries that wait at all gateways for an answer.")
 		logCopies   = all.gauge("log_copies", "The fewest copies that any segment has within reach.")
+		logRatio    = all.gauge("log_compression_ratio", "The plain size of a compressed log's recent batches, over their stored size.")
 		cursorLag   = all.gauge("log_cursor_lag_entries", "How far the log's slowest cursor is behind its tail.")
 		standbyLag  = all.gauge("log_standby_lag_entries", "How far a standby is behind the last tail of its source that a copier has reported.")
 		standbyAge  = all.gauge("log_standby_lag_seconds", "The age of the oldest append to its source that a standby may lack. It grows while no copier runs.")
@@ -62,6 +63,9 @@ func (m *Monitor) sampleLogs(t *loop.Task, report *engine.ClusterStatus) (all lo
 		logBacklog(float64(l.Backlog), labels)
 		if copies := e.Repairer.Copies(log); copies != nil {
 			logCopies(float64(*copies), labels)
+		}
+		if ratio := own.CompressionRatio(); ratio > 0 {
+			logRatio(ratio, labels)
 		}
 		if copied := own.Copy(); copied != nil && !copied.Promoted {
 			standbyLag(float64(max(copied.Source.Tail, tail)-tail), labels)

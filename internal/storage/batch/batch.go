@@ -21,7 +21,6 @@ import (
 	"hash/crc32"
 	"time"
 
-	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
@@ -42,7 +41,9 @@ const (
 )
 
 const (
-	version    = 3
+	// These are the values of the header's version. See columnar.go.
+	rowFormat, columnFormat = 3, 4
+
 	headerSize = 64
 	// partialBit is set in the kind of a batch that starts inside a checkpoint.
 	partialBit = 0x80
@@ -82,11 +83,7 @@ type Batch []byte
 
 // Checkpoint encodes a part of a checkpoint, or its last. Only a segment's first batch has a description.
 func Checkpoint(segment uint64, at Boundary, now time.Time, description, part []byte, last bool) Batch {
-	kind := CheckpointPart
-	if last {
-		kind = CheckpointEnd
-	}
-	return append(begin(description, len(part)), part...).finish(kind, segment, at, now, 0)
+	return PrepareCheckpoint(description, part, last).Place(segment, at, now).Batch
 }
 
 // begin returns a blank header and a description, which may be empty, with room for a body.
@@ -101,36 +98,13 @@ func beginIn(room, description []byte) Batch {
 	}
 	b := Batch(room[:headerSize])
 	clear(b)
+	b[4] = rowFormat
 	le.PutUint16(b[6:], uint16(len(description)))
 	return append(b, description...)
 }
 
-// Encode makes the batch of records that follows a boundary.
-func Encode(segment uint64, at Boundary, now time.Time, records []Record) Batch {
-	return EncodePooled(segment, at, now, nil, records).Batch
-}
-
-// EncodePooled is [Encode] into pooled buffers, with a description if the batch is its segment's first.
-func EncodePooled(segment uint64, at Boundary, now time.Time, description []byte, records []Record) Pooled {
-	heads, size, entries := buffer.Get(maxHead*len(records)), headerSize+len(description), 0
-	for i := range records {
-		size += records[i].MaxSize()
-		entries += records[i].Count
-	}
-	holder := buffer.Get(size)
-	b := beginIn(holder.B, description)
-	heads.B = heads.B[:0]
-	for i := range records {
-		start := len(heads.B)
-		heads.B = records[i].AppendHead(heads.B)
-		b = append(append(b, heads.B[start:]...), records[i].Entries...)
-	}
-	holder.B = b.finish(Records, segment, at, now, entries)
-	return Pooled{Batch: holder.B, Heads: heads.B, Holder: holder, headsHolder: heads}
-}
-
 func (b Batch) finish(kind Kind, segment uint64, at Boundary, now time.Time, entries int) Batch {
-	b[4], b[5] = version, byte(kind)
+	b[5] = byte(kind)
 	if at.Partial {
 		b[5] |= partialBit
 	}
@@ -152,14 +126,23 @@ func Intact(raw []byte) (Batch, error) {
 	switch {
 	case len(b) < headerSize || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli):
 		return nil, errors.New("a batch fails its checksum")
-	case b[4] != version || b.Kind() < CheckpointPart || b.Kind() > Filler:
+	case !b.known():
 		return nil, fmt.Errorf("a batch has format %d and kind %d, which this version does not know", b[4], b[5])
 	case b.bodyStart() > len(b) || b.descriptionStart() > b.bodyStart():
 		return nil, errors.New("a batch is shorter than its description")
 	case b.Kind() == Filler && len(b.Body()) != fillerBody:
 		return nil, errors.New("a filler is malformed")
+	case b.InColumns():
+		if err := b.checkColumns(); err != nil {
+			return nil, err
+		}
 	}
 	return b, nil
+}
+
+// known reports whether this version knows the header's format and kind.
+func (b Batch) known() bool {
+	return b[4] == rowFormat && CheckpointPart <= b.Kind() && b.Kind() <= Filler || b[4] == columnFormat && b.Kind() == Records
 }
 
 // Check returns raw as a batch if it is intact and belongs at that offset of that segment.
@@ -178,13 +161,16 @@ func (b Batch) Segment() uint64 { return le.Uint64(b[8:]) }
 // Kind says what the body is.
 func (b Batch) Kind() Kind { return Kind(b[5] &^ (partialBit | relabelledBit)) }
 
-// Body is the records, or a piece of a checkpoint.
+// Body is a piece of a checkpoint. For records, see [Batch.Open].
 func (b Batch) Body() []byte { return b[b.bodyStart():] }
 
 // Description is empty except in a segment's first batch. Package chain encodes it.
 func (b Batch) Description() []byte { return b[b.descriptionStart():b.bodyStart()] }
 
 func (b Batch) bodyStart() int { return headerSize + int(le.Uint16(b[6:])) }
+
+// count is how many positions the batch takes.
+func (b Batch) count() int { return int(le.Uint32(b[48:])) }
 
 // Time is when the sequencer made the batch.
 func (b Batch) Time() Time { return Time(le.Uint64(b[40:])) }
@@ -201,7 +187,7 @@ func (b Batch) Start() Boundary {
 func (b Batch) End() Boundary {
 	at := b.Start()
 	partial := b.Kind() == CheckpointPart || b.Kind() == Records && !at.Checkpointed()
-	end := Boundary{at.Offset + 1, at.Position + Position(le.Uint32(b[48:])), at.Bytes + uint64(len(b)), le.Uint32(b), b.Time(), partial}
+	end := Boundary{at.Offset + 1, at.Position + Position(b.count()), at.Bytes + uint64(len(b)), le.Uint32(b), b.Time(), partial}
 	if b.Kind() == Filler && len(b) > headerSize {
 		end.Bytes, end.Sum, end.Partial = le.Uint64(b.Body()), le.Uint32(b.Body()[8:]), b.Body()[12] != 0
 	} else if b[5]&relabelledBit != 0 && len(b) >= b.descriptionStart() {

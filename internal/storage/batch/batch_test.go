@@ -42,10 +42,7 @@ func TestTheFormatStays(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var got []Record
-	for r := range b.Records() {
-		got = append(got, *r)
-	}
+	got := opened(t, b)
 	if end := b.End(); !reflect.DeepEqual(got, records) || b.Start() != boundary || end.Offset != 4 || end.Position != 42 {
 		t.Errorf("it holds %+v, from %+v to %+v", got, b.Start(), end)
 	}
@@ -189,6 +186,7 @@ func TestEveryFieldOfARecordIsInItsDigestOrMayDifferInARetry(t *testing.T) {
 		"MayNotRaise":   "it follows from the access token, and the first answer stands",
 		"HasGeneration": "every record with a fence has it",
 		"Count":         "it follows from the entries",
+		"Hash":          "Sign makes it from the entries",
 	}
 	digest := func(r Record) [2]Digest { r.Sign(); return [...]Digest{r.FullDigest(), r.WideDigest()} }
 	original := Record{Conditional: true, Fence: 1, HasGeneration: true}
@@ -201,7 +199,7 @@ func TestEveryFieldOfARecordIsInItsDigestOrMayDifferInARetry(t *testing.T) {
 		case reflect.Bool:
 			value.SetBool(!value.Bool())
 		case reflect.Slice:
-			value.SetBytes(PackEntries([][]byte{{}}))
+			value.SetBytes(PackEntries([][]byte{{}})) // As tags, too, these are just bytes to the digest.
 		default:
 			value.Set(reflect.ValueOf(2).Convert(field.Type))
 		}

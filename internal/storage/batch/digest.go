@@ -21,7 +21,7 @@ func Widen(bits uint64) Digest { return Digest(bits%wideMark | wideMark) }
 // Wide reports whether the digest is a wide one.
 func (d Digest) Wide() bool { return d&wideMark != 0 }
 
-// Sign sets the digest from the entries and the conditions.
+// Sign sets the digest from the entries, the tags and the conditions, and the hash from the entries and the tags.
 func (r *Record) Sign() {
 	conditions := le.AppendUint64(make([]byte, 0, 20), r.Fence)
 	if r.Each != 0 {
@@ -34,12 +34,35 @@ func (r *Record) Sign() {
 	for _, b := range conditions { // Package crc32 would move these few bytes to the heap.
 		crc = castagnoli[byte(crc)^b] ^ crc>>8
 	}
-	r.Digest = Digest(crc32.Update(^crc, castagnoli, r.Entries))
+	if crc = crc32.Update(^crc, castagnoli, r.Entries); len(r.Tags) > 0 {
+		crc = crc32.Update(crc, castagnoli, r.Tags)
+	}
+	r.Digest, r.Hash = Digest(crc), r.hash()
+}
+
+// hash covers the tags only if there are any, so a record without them has the digest that earlier releases stored.
+func (r *Record) hash() uint64 {
+	entries := xxhash.Sum64(r.Entries)
+	if len(r.Tags) == 0 {
+		return entries
+	}
+	var both [16]byte
+	le.PutUint64(both[:], entries)
+	le.PutUint64(both[8:], xxhash.Sum64(r.Tags))
+	return xxhash.Sum64(both[:])
+}
+
+// EntriesHash returns [Record.Hash], and works it out if it is not known.
+func (r *Record) EntriesHash() uint64 {
+	if r.Hash != 0 {
+		return r.Hash
+	}
+	return r.hash()
 }
 
 // StrongDigest is the digest that the sequencer records for a signed record. A CRC alone is the same for all entries of one
 // length that end in their own CRC, as a database's often do. Gateways send the CRC, which is all that tables stored by 0.1.0 hold.
-func (r *Record) StrongDigest() Digest { return r.Digest ^ Digest(uint32(xxhash.Sum64(r.Entries))) }
+func (r *Record) StrongDigest() Digest { return r.Digest ^ Digest(uint32(r.EntriesHash())) }
 
 // FullDigest is [Record.StrongDigest] with the fence's generation too. A record without a fence has none to raise. Its
 // generation is only the one in which its writer began, and differs when a program replays its input after a reset.
@@ -63,7 +86,7 @@ func (r *Record) WideDigest() Digest {
 		generation, generationAfter = r.Generation, r.GenerationAfter()
 	}
 	fields := make([]byte, 0, 7*8)
-	for _, v := range [...]uint64{xxhash.Sum64(r.Entries), uint64(r.Digest), uint64(r.Each), expectTail, r.Fence, generation, generationAfter} {
+	for _, v := range [...]uint64{r.EntriesHash(), uint64(r.Digest), uint64(r.Each), expectTail, r.Fence, generation, generationAfter} {
 		fields = le.AppendUint64(fields, v)
 	}
 	return Widen(xxhash.Sum64(fields))

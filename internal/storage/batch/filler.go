@@ -61,6 +61,7 @@ func (b Batch) Relabelled(description []byte) Batch {
 	end := b.End()
 	label := append(le.AppendUint32(le.AppendUint64(nil, end.Bytes), end.Sum), description...)
 	relabelled := append(begin(label, len(b.Body())), b.Body()...)
+	relabelled[4] = b[4]
 	return relabelled.finish(b.Kind()|relabelledBit, b.Segment(), b.Start(), b.Time().UTC(), int(end.Position-b.Start().Position))
 }
 

@@ -6,8 +6,11 @@ import "iter"
 // table needs of a batch, and at 1 KB an entry it is a twentieth of the bytes or less.
 type Heads []byte
 
-// Heads returns those of the batch. A checkpoint has none.
+// Heads returns those of the batch. A checkpoint has none. They may share the batch's memory.
 func (b Batch) Heads() (heads Heads) {
+	if b.InColumns() {
+		return b.columnar().heads
+	}
 	const usualHead = 48
 	var r Record
 	for body := b.Body(); b.Kind() == Records && len(body) > 0; {
@@ -26,14 +29,14 @@ func (b Batch) Heads() (heads Heads) {
 // Check fails unless [Heads.Records] can decode them.
 func (h Heads) Check() (err error) {
 	for r := new(Record); len(h) > 0 && err == nil; {
-		_, h, err = r.ParseHead(h)
+		_, _, h, err = r.parseHead(h)
 	}
 	return err
 }
 
-// Next decodes the first record, which gets its count but no entries, and returns the others.
+// Next decodes the first record, which gets its count but no entries or tags, and returns the others.
 func (h Heads) Next(r *Record) Heads {
-	_, rest, err := r.ParseHead(h)
+	_, _, rest, err := r.parseHead(h)
 	if err != nil {
 		panic(err)
 	}

@@ -15,7 +15,7 @@ type Pooled struct {
 	headsHolder *buffer.Buffer
 }
 
-// Release gives up the references that [EncodePooled] made.
+// Release gives up the references that [Prepare] made.
 func (p Pooled) Release() {
 	p.Holder.Release()
 	p.headsHolder.Release()

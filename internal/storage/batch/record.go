@@ -74,7 +74,9 @@ type Record struct {
 	HasGeneration, EndsGeneration bool
 
 	// Digest tells a retry from another append that reuses its token.
-	Digest  Digest
+	Digest Digest
+	// Hash is that of the entries and tags, or zero if it is not known. It saves a sequencer from reading them, and is not stored.
+	Hash    uint64
 	Verdict Verdict
 	Count   int
 	// Each is set if a client has joined several atomic batches, of so many entries each, under one token.
@@ -82,6 +84,8 @@ type Record struct {
 	// Divisible is set if that client could still send them apart.
 	Divisible bool
 	Entries   Entries
+	// Tags has one for each entry, or none if all are 0. They need cluster version 4.
+	Tags Tags
 }
 
 // Independent may be added to the PipelineStart of a record that is in no pipeline. That puts it above every sequence
@@ -94,6 +98,8 @@ const (
 	maxHead = fixedHead + 10*binary.MaxVarintLen64
 
 	wideFlag = 1 << 6
+	// taggedBit is set in the verdict of a record that has tags, which only format 4 can hold. The bit below it is reserved.
+	taggedBit = 1 << 7
 )
 
 // flags has the record's booleans as bits. [Record.setFlags] undoes it.
@@ -121,14 +127,21 @@ func (r *Record) GenerationAfter() uint64 {
 }
 
 // MaxSize bounds the record's encoding.
-func (r *Record) MaxSize() int { return maxHead + len(r.Entries) }
+func (r *Record) MaxSize() int { return maxHead + r.Payload() }
 
-// AppendHead encodes all of the record but its entries:
+// Payload is the size of the entries and the tags, which is what a quota counts.
+func (r *Record) Payload() int { return len(r.Entries) + len(r.Tags) }
+
+// AppendHead encodes all of the record but its entries and tags:
 //
 //	| writer (16) | digest (4) | verdict (1) | flags (1) | rest of a wide digest (4) | varints |
 //	varints: sequence, epoch, settled, pipeline start, expected tail, fence, generation, count, size, each
 func (r *Record) AppendHead(b []byte) []byte {
-	b = append(le.AppendUint32(append(b, r.Writer[:]...), uint32(r.Digest)), byte(r.Verdict), r.flags())
+	verdict := byte(r.Verdict)
+	if len(r.Tags) > 0 {
+		verdict |= taggedBit
+	}
+	b = append(le.AppendUint32(append(b, r.Writer[:]...), uint32(r.Digest)), verdict, r.flags())
 	if r.Digest.Wide() {
 		b = le.AppendUint32(b, uint32(r.Digest>>32))
 	}
@@ -145,15 +158,24 @@ func (r *Record) AppendHead(b []byte) []byte {
 var ErrMalformed = errors.New("malformed record")
 
 // ParseHead undoes [Record.AppendHead]. It returns the size of the entries and the bytes after the head.
+// It is for encodings that have no place for tags, and so refuses the head of a record that has any.
 func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
-	if len(b) < fixedHead {
+	size, tagged, rest, err := r.parseHead(b)
+	if tagged {
 		return 0, nil, ErrMalformed
 	}
-	verdict, flags, rest := Verdict(b[20]), b[21], b[fixedHead:]
+	return size, rest, err
+}
+
+func (r *Record) parseHead(b []byte) (size int, tagged bool, rest []byte, err error) {
+	if len(b) < fixedHead {
+		return 0, false, nil, ErrMalformed
+	}
+	verdict, flags, rest := Verdict(b[20]&^taggedBit), b[21], b[fixedHead:]
 	digest := Digest(le.Uint32(b[16:]))
 	if flags&wideFlag != 0 {
 		if len(rest) < 4 {
-			return 0, nil, ErrMalformed
+			return 0, false, nil, ErrMalformed
 		}
 		digest, rest = Widen(uint64(digest)|uint64(le.Uint32(rest))<<32), rest[4:]
 	}
@@ -163,23 +185,23 @@ func (r *Record) ParseHead(b []byte) (size int, rest []byte, err error) {
 		if len(rest) > 0 && rest[0] < 0x80 { // as most are
 			v[i], n = uint64(rest[0]), 1
 		} else if v[i], n = binary.Uvarint(rest); n <= 0 {
-			return 0, nil, ErrMalformed
+			return 0, false, nil, ErrMalformed
 		}
 		rest = rest[n:]
 	}
 	if v[7] > v[8] || v[8] > MaxBody-maxHead || v[9] > MaxBody || verdict > Promotion {
-		return 0, nil, ErrMalformed
+		return 0, false, nil, ErrMalformed
 	}
 	// To build a whole Record and copy it would take as long as all the rest.
-	r.Writer, r.Digest, r.Verdict, r.Entries = WriterID(b), digest, verdict, nil
+	r.Writer, r.Digest, r.Hash, r.Verdict, r.Entries, r.Tags = WriterID(b), digest, 0, verdict, nil, nil
 	r.Sequence, r.Epoch, r.Settled, r.PipelineStart, r.ExpectTail = v[0], v[1], v[2], v[3], Position(v[4])
 	r.Fence, r.Generation, r.Count, r.Each = v[5], v[6], int(v[7]), int(v[9])
 	r.setFlags(flags)
-	return int(v[8]), rest, nil
+	return int(v[8]), b[20]&taggedBit != 0, rest, nil
 }
 
-// Records yields the batch's records, in one reused value. A checkpoint has none.
-func (b Batch) Records() iter.Seq[*Record] {
+// rows yields the records of a batch in format 3, in one reused value.
+func (b Batch) rows() iter.Seq[*Record] {
 	return func(yield func(*Record) bool) {
 		var r Record
 		for body := b.Body(); b.Kind() == Records && len(body) > 0; {

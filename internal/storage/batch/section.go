@@ -17,7 +17,7 @@ const HeaderSize = headerSize
 // Header returns the header with which raw begins, if it looks like one. Nothing
 // has been checked, so the caller must vouch for the bytes or take them as a hint.
 func Header(raw []byte) (header Batch, ok bool) {
-	if len(raw) < headerSize || raw[4] != version || Batch(raw).Kind() < CheckpointPart || Batch(raw).Kind() > Filler {
+	if len(raw) < headerSize || !Batch(raw).known() {
 		return nil, false
 	}
 	return Batch(raw[:headerSize]), true
@@ -36,21 +36,21 @@ type Section struct {
 	Attributes
 }
 
-// Whole returns the section that is all of a batch's records.
-func Whole(b Batch) Section {
-	if b.Kind() != Records {
+// whole returns the section that is all of a batch's records.
+func whole(b Batch) Section {
+	if b.Kind() != Records || b.InColumns() {
 		return Section{}
 	}
 	return Section{First: b.Start().Position, From: len(b) - len(b.Body()), To: len(b)}
 }
 
 // Sections divides a batch's entries into sections. Only one with a single entry is
-// larger than size, and any two neighbours together are.
+// larger than size, and any two neighbours together are. A batch in columns has none: see [Referral].
 func Sections(b Batch, size int) iter.Seq[Section] {
 	return func(yield func(Section) bool) {
 		var section Section // It ends at zero until it has an entry.
-		whole, wanted := Whole(b), true
-		whole.walk(b[whole.From:whole.To], func(entry Section) bool {
+		all, wanted := whole(b), true
+		all.walk(b[all.From:all.To], func(entry Section) bool {
 			if section.To > 0 && entry.To-section.From <= size {
 				section.To = entry.To
 			} else {
@@ -123,14 +123,29 @@ func Find(from loglet.Offset, batches [][]byte, q loglet.Query) (e loglet.Excerp
 		return !ok || uint64(header.Start().Position) > q.From
 	})
 	if n > 0 {
-		b := Batch(batches[n-1])
-		whole := Whole(b)
-		x := Extract{Query: q, Segment: b.Segment(), Offset: b.Start().Offset, Time: b.Time()}
-		x.Add(whole, b[whole.From:whole.To])
-		e = x.Excerpt()
+		e = Batch(batches[n-1]).excerpt(q)
 	}
 	e.Next = from + loglet.Offset(n)
 	return e
+}
+
+func (b Batch) excerpt(q loglet.Query) loglet.Excerpt {
+	if b.InColumns() && Position(q.From) < b.End().Position {
+		return Referral(b.Segment(), b.Start().Offset, q)
+	}
+	all, x := whole(b), Extract{Query: q, Segment: b.Segment(), Offset: b.Start().Offset, Time: b.Time()}
+	x.Add(all, b[all.From:all.To])
+	return x.Excerpt()
+}
+
+// referral stands in the place of an excerpt's entries. No entry or span begins with it.
+const referral = "\xff"
+
+// Referral answers a query whose first position is in a batch in columns. It only names that batch, which the reader then
+// reads whole. A frame cannot be entered in the middle, and an excerpt has no place for tags. Its Next is left to the store.
+func Referral(segment uint64, offset loglet.Offset, q loglet.Query) loglet.Excerpt {
+	entries := []byte(referral)
+	return loglet.Excerpt{Entries: entries, Sum: excerptSum(segment, offset, q.From, entries)}
 }
 
 // excerptSum stands in for the batch's checksum, which only the whole batch can be
@@ -140,7 +155,8 @@ func excerptSum(segment uint64, offset loglet.Offset, first uint64, entries []by
 	return crc32.Update(crc32.Checksum(place, castagnoli), castagnoli, entries)
 }
 
-// A Piece is consecutive entries of one batch, and what a reader is told of them.
+// A Piece is consecutive entries of one batch, and what a reader is told of them. Their tags are 0.
+// That of a [Referral] is empty.
 type Piece struct {
 	Entries Entries
 	Count   int
@@ -149,6 +165,9 @@ type Piece struct {
 
 // ParseExcerpt returns what an excerpt holds, without checking where it belongs.
 func ParseExcerpt(e loglet.Excerpt) (p Piece, ok bool) {
+	if string(e.Entries) == referral {
+		return Piece{}, true
+	}
 	p.Entries, p.Count, _ = LeadingEntries(e.Entries)
 	p.Spans, ok = parseSpans(e.Entries[len(p.Entries):], p.Count)
 	return p, ok && p.Count > 0

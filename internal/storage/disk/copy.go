@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/storage/tagindex"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -35,6 +36,7 @@ type copyFile struct {
 
 	writer
 	recent recent
+	tags   tagindex.Builder // of the batches that the file of tags does not have yet
 
 	tidying  bool
 	unsaved  bool // the sidecar is behind the index
@@ -187,6 +189,9 @@ func (c *copyFile) load(t *loop.Task) error {
 		return fmt.Errorf("opening copy %016x: %w", c.id, err)
 	}
 	c.resize(r.size)
+	if r.found && !c.index.damaged {
+		s.Meter.Damaged++
+	}
 	r.index.damaged = r.index.damaged || c.index.damaged
 	c.adopt(r.file, r.index, r.changed)
 	return nil
@@ -224,6 +229,7 @@ func (c *copyFile) detach() File {
 	file := c.file
 	if file != nil {
 		c.unlist()
+		c.takeTags()
 		c.store.open--
 		c.store.points -= len(c.index.points)
 		c.file, c.index = nil, index{end: c.index.end, damaged: c.index.damaged}
@@ -240,7 +246,7 @@ func (c *copyFile) refuse(err error) {
 // been full. It closes the file, so that the next write recovers it, which trusts nothing beyond the last sync that succeeded.
 func (c *copyFile) forgetFailure() {
 	s := c.store
-	if c.refusal == nil || c.deleted || c.users > 0 || c.unsaved || c.queue.Len() > 0 || s.loop.Since(c.refusedAt) < failureMemory {
+	if c.refusal == nil || c.deleted || c.users > 0 || c.unsaved || c.queue.Len() > 0 || s.loop.Since(c.refusedAt) < FailureMemory {
 		return
 	}
 	if file := c.detach(); file != nil {

@@ -60,7 +60,11 @@ func (c *copyFile) remove(t *loop.Task) error {
 		if file != nil {
 			_ = file.Close() // what it might lose is not wanted
 		}
-		err := errors.Join(ifExists(s.fs.Remove(c.name(newSuffix))), ifExists(discard(c.name(sidecarSuffix))))
+		var err error
+		for _, suffix := range []string{tagsSuffix, newTagsSuffix, newSuffix} {
+			err = errors.Join(err, ifExists(s.fs.Remove(c.name(suffix))))
+		}
+		err = errors.Join(err, ifExists(discard(c.name(sidecarSuffix))))
 		// A power cut may keep a later change to the directory and lose an earlier one. A sidecar that outlived its
 		// file would say that batches were lost, and a restore would then wait for an operator, so it goes first.
 		if err == nil && written {

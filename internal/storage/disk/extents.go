@@ -17,18 +17,28 @@ type extents struct {
 	current map[uint64]uint64
 	// changed is the next report.
 	changed map[uint64]uint64
+	// note is told of each change at once.
+	note func(id, end uint64)
 }
 
-func newExtents() extents { return extents{map[uint64]uint64{}, map[uint64]uint64{}} }
+func newExtents() extents {
+	return extents{map[uint64]uint64{}, map[uint64]uint64{}, func(_, _ uint64) {}}
+}
+
+// OnExtent has note told of each change to an extent, on the loop and before the write is answered.
+// It comes before [Store.Expect].
+func (s *Store) OnExtent(note func(id, end uint64)) { s.extents.note = note }
 
 func (e *extents) raise(id, end uint64) {
 	end = max(e.current[id], end)
 	e.current[id], e.changed[id] = end, end
+	e.note(id, end)
 }
 
 func (e *extents) forget(id uint64) {
 	delete(e.current, id)
 	e.changed[id] = 0
+	e.note(id, 0)
 }
 
 // ChangedExtents returns how many bytes have been synced of each copy that has been written or expected since

@@ -151,6 +151,11 @@ func (i identity) findByDirectory(file File, o *opening, d directory, q loglet.Q
 	if q.From >= uint64(d.header().End().Position) {
 		return loglet.Excerpt{Next: o.To}, nil
 	}
+	if d.header().InColumns() {
+		e := batch.Referral(d.header().Segment(), d.header().Start().Offset, q)
+		e.Next = o.To
+		return e, nil
+	}
 	low, high := d.below(q.From+1)-1, d.below(q.To)
 	if low < 0 || high <= low {
 		return loglet.Excerpt{}, errNoShortcut

@@ -19,9 +19,9 @@ type Health struct {
 }
 
 const (
-	// failureMemory is how long a failure counts against the disk. That gives the other nodes time to hear
+	// FailureMemory is how long a failure counts against the disk. That gives the other nodes time to hear
 	// of it. Whether the whole disk has failed shows in the fsyncs for the node's count.
-	failureMemory = 2 * time.Second
+	FailureMemory = 2 * time.Second
 	// measureEvery is how stale the free space may be while anyone asks for it.
 	measureEvery = 250 * time.Millisecond
 )
@@ -38,13 +38,17 @@ func (s *Store) Health() Health {
 		Free: uint64(max(0, s.space.free) + totalSize(s.spares.kept) + totalSize(s.spares.doomed)),
 		Used: uint64(s.space.used),
 	}
+	if s.beside != nil {
+		other := s.beside()
+		h.Stalled, h.Err = other.Stalled, other.Err
+	}
 	now := s.loop.Now()
 	for watch := range s.syscalls {
 		h.Stalled = max(h.Stalled, watch.Blocked())
 	}
 	if s.full() {
 		h.Err = ErrFull
-	} else if s.failure != nil && now.Sub(s.failedAt) < failureMemory {
+	} else if s.failure != nil && now.Sub(s.failedAt) < FailureMemory {
 		h.Err = s.failure
 	}
 	return h

@@ -16,6 +16,8 @@ type index struct {
 	damaged bool
 	// repaired is set if the copy has been found to hold all of its segment since it was last damaged.
 	repaired bool
+	// tagged is set unless every batch is known to have no tag but 0.
+	tagged bool
 }
 
 func (x *index) noteDamage() { x.damaged, x.repaired = true, false }
@@ -75,7 +77,7 @@ func (x *index) add(p point, entries positions, maxSize int64) {
 	if p.From == p.To {
 		return
 	}
-	p.first = entries.first
+	p.first, x.tagged = entries.first, x.tagged || entries.tagged
 	i := x.remove(p.Range)
 	// What is left of a point that was split still has the first position of the whole.
 	for j := i; j < len(x.points) && x.points[j].first < entries.end; j++ {

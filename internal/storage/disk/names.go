@@ -10,6 +10,8 @@ import (
 //	ID-NONCE-FORMAT.copy      the frames of a copy
 //	ID-NONCE-FORMAT.index     its sidecar
 //	ID-NONCE-FORMAT.new       its next sidecar, while that is written
+//	ID-NONCE-FORMAT.tags      the index of its tags, if it has any
+//	ID-NONCE-FORMAT.newtags   the next such index, while a scrub writes it
 //	ID-NONCE-FORMAT.spare     the file of a deleted copy, to be reused or freed
 //
 // The format is in the name because damage must not be able to hide it.
@@ -17,6 +19,8 @@ const (
 	copySuffix    = ".copy"
 	sidecarSuffix = ".index"
 	newSuffix     = ".new"
+	tagsSuffix    = ".tags"
+	newTagsSuffix = ".newtags"
 	spareSuffix   = ".spare"
 )
 

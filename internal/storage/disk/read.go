@@ -123,7 +123,7 @@ func (c *copyFile) miss() error {
 }
 
 // Scrub is [Store.Inspect] after reading every batch from the disk, slowly and
-// one copy at a time, so that damage is found before the batches are needed.
+// one copy at a time, so that damage is found before the batches are needed. It makes the index of tags anew.
 // Resting never makes it slower than leastRate, in bytes a second, which may be zero.
 func (s *Store) Scrub(id uint64, leastRate float64, done func(Contents, error)) {
 	c := s.copies[id]
@@ -137,6 +137,7 @@ func (s *Store) Scrub(id uint64, leastRate float64, done func(Contents, error)) 
 			rest = Range{0, math.MaxUint64}
 			took time.Duration
 			read uint64 // in the last step
+			tags retagging
 			err  error
 		)
 		for rest.From < rest.To && err == nil {
@@ -149,8 +150,10 @@ func (s *Store) Scrub(id uint64, leastRate float64, done func(Contents, error)) 
 			}
 			t.Sleep(pause)
 			began, before := t.Now(), s.Meter.ScrubbedBytes
-			rest, err = c.scrubSome(t, rest)
+			rest, err = c.scrubSome(t, rest, &tags)
 			took, read = t.Since(began), s.Meter.ScrubbedBytes-before
+			tags.failed = tags.failed || err != nil
+			tags.advance(t, c, rest.From >= rest.To || err != nil)
 		}
 		s.scrubs.leave()
 		if err != nil {
@@ -163,7 +166,7 @@ func (s *Store) Scrub(id uint64, leastRate float64, done func(Contents, error)) 
 }
 
 // scrubSome checks the first batches of rest, and returns what remains.
-func (c *copyFile) scrubSome(t *loop.Task, rest Range) (Range, error) {
+func (c *copyFile) scrubSome(t *loop.Task, rest Range, tags *retagging) (Range, error) {
 	u := &turn{flowKey: flowKey{Priority: loglet.Priority{Class: loglet.Repair}}, copy: c, bytes: scrubBytes}
 	if err := c.store.awaitTurn(t, u); err != nil {
 		return rest, err
@@ -180,7 +183,8 @@ func (c *copyFile) scrubSome(t *loop.Task, rest Range) (Range, error) {
 	if len(points) == 0 {
 		return Range{}, nil
 	}
-	_, holder, err := c.fetch(t, points)
+	batches, holder, err := c.fetch(t, points)
+	tags.add(c, points[0].From, batches)
 	holder.Release()
 	c.store.Meter.ScrubbedBytes += uint64(points[len(points)-1].end() - points[0].position)
 	return Range{points[len(points)-1].To, rest.To}, err

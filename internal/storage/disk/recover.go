@@ -24,6 +24,7 @@ type recovery struct {
 
 	index   index
 	changed bool    // the index differs from the sidecar
+	found   bool    // it shows damage of which the sidecar did not know
 	proven  int64   // what lies between here and the index's end may never have been synced
 	pending []frame // found beyond the index's end
 
@@ -103,6 +104,7 @@ func scan(fs FS, file File, i identity, synced, frameBytes int64) (*recovery, er
 	if err := r.judgeEnd(); err != nil {
 		return nil, err
 	}
+	r.found = r.index.damaged && !saved.damaged
 	r.changed = r.index.end != saved.end || r.index.damaged != saved.damaged || r.index.repaired != saved.repaired
 	return r, nil
 }

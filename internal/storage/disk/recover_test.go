@@ -95,6 +95,9 @@ func TestDamageIsNotTakenForATornEnd(t *testing.T) {
 			r = r.next(fs)
 			r.scrub(1)
 			r.wantHeld(1, damaged, c.held...)
+			if r.store.Meter.Damaged == 0 {
+				t.Error("the damage was not counted, so no alert tells of it")
+			}
 
 			r.must(r.write(1, 0, 20))
 			r.next(fs.Crash(nil)).wantHeld(1, damaged, 0, 20)

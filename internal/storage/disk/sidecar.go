@@ -18,7 +18,7 @@ import (
 //	| varints: from, to, position, size, later, first   count times
 //	+--------------------------------------------------+
 //
-// The second byte of damaged is [index.repaired].
+// The second byte of damaged is [index.repaired], and the third [index.tagged].
 //
 // A read of one entry of a copy that is not open pays for the whole sidecar. So each of a
 // point's numbers but later is given as the step from the one before, and places are in blocks.
@@ -38,6 +38,9 @@ func (i identity) encodeSidecar(x index) []byte {
 	}
 	if x.repaired {
 		filled[33] = 1
+	}
+	if x.tagged {
+		filled[34] = 1
 	}
 	le.PutUint32(filled[36:], uint32(len(x.points)))
 	var last point
@@ -72,6 +75,7 @@ func (i identity) decodeSidecar(buf []byte) index {
 		commit:   loglet.Offset(le.Uint64(buf[24:])),
 		damaged:  buf[32] != 0,
 		repaired: buf[33] != 0,
+		tagged:   buf[34] != 0,
 	}
 	var last point
 	for n := range x.points {

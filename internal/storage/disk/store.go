@@ -51,9 +51,10 @@ type Options struct {
 	SectionBytes int64         // read to get one small entry, at most: see directory.go
 	ZeroAhead    int64         // zeroed ahead of small writes
 	CacheBytes   int64         // of batches lately written kept in memory, and half as many lately read
+	TagCellBytes int           // see [tagindex.Builder.CellBytes]
 	SidecarBytes int64         // written before the sidecar is brought up to date
 	SidecarAfter time.Duration // without a write before the same happens
-	SpareBytes   int64         // of deleted files kept for reuse
+	SpareBytes   int64         // of deleted files kept for reuse: see journal/highest-rate.md
 	SpareFor     time.Duration // for which space that is not used is kept
 	FreeStep     int64         // freed at a time; smaller files are not reused
 	Reserve      int64         // left free for the metadata store
@@ -67,9 +68,10 @@ func (o Options) withDefaults() Options {
 		SectionBytes: cmp.Or(o.SectionBytes, 16<<10),
 		ZeroAhead:    cmp.Or(o.ZeroAhead, 64<<10),
 		CacheBytes:   cmp.Or(o.CacheBytes, 32<<20),
+		TagCellBytes: o.TagCellBytes,
 		SidecarBytes: cmp.Or(o.SidecarBytes, 64<<20),
 		SidecarAfter: cmp.Or(o.SidecarAfter, 2*time.Second),
-		SpareBytes:   cmp.Or(o.SpareBytes, 2<<30),
+		SpareBytes:   cmp.Or(o.SpareBytes, 16<<30),
 		SpareFor:     cmp.Or(o.SpareFor, 30*time.Second),
 		FreeStep:     cmp.Or(o.FreeStep, 1<<20),
 		Reserve:      cmp.Or(o.Reserve, 256<<20),
@@ -99,11 +101,13 @@ type Store struct {
 	fs   FS
 	opts Options
 
-	copies  map[uint64]*copyFile
-	open    int        // copies with an open file
-	points  int        // in the indexes of those
-	idle    list.List  // of *copyFile: see [copyFile.offerToClose]
-	closing *loop.Task // see [Store.closeUnused]
+	copies map[uint64]*copyFile
+	open   int // copies with an open file
+	points int // in the indexes of those
+	// heldTags is how many tags wait in the copies' builders.
+	heldTags int
+	idle     list.List  // of *copyFile: see [copyFile.offerToClose]
+	closing  *loop.Task // see [Store.closeUnused]
 	// syscalls times the calls that are changing or reopening a copy's file now.
 	syscalls map[*loop.Stopwatch]struct{}
 	writing  map[*copyFile]struct{} // copies with an unanswered write
@@ -123,7 +127,7 @@ type Store struct {
 	spares  spares
 
 	// Each kind of blocking work has its own bound, so none waits for another.
-	writes, creates, prepares, reopens, loads, sidecars, scrubs, deletes limiter
+	writes, creates, prepares, reopens, loads, sidecars, tagWrites, scrubs, deletes limiter
 
 	written  uint64    // see [Store.Writes]
 	wrote    time.Time // when the last write was asked for
@@ -131,6 +135,7 @@ type Store struct {
 	failedAt time.Time
 	closed   bool
 	onMiss   func(id uint64)
+	beside   func() Health // see [Store.Beside]
 	// stopWaking stops the timer for the next read that a guaranteed rate allows.
 	stopWaking func()
 }
@@ -151,26 +156,27 @@ func Open(l *loop.Loop, fs FS, o Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		loop:     l,
-		fs:       fs,
-		opts:     o.withDefaults(),
-		copies:   make(map[uint64]*copyFile, len(found.copies)),
-		writing:  make(map[*copyFile]struct{}),
-		syscalls: make(map[*loop.Stopwatch]struct{}),
-		extents:  newExtents(),
-		vanished: make(map[uint64]bool),
-		kept:     make(map[uint64]bool),
-		pieces:   pieces{byKey: make(map[pieceKey]*piece)},
-		space:    space{free: free, measured: l.Now()},
-		onMiss:   func(uint64) {},
-		writes:   limiter{free: 64},
-		creates:  limiter{free: 64},
-		prepares: limiter{free: 32},
-		reopens:  limiter{free: 64},
-		loads:    limiter{free: 4},
-		sidecars: limiter{free: 1},
-		scrubs:   limiter{free: 1},
-		deletes:  limiter{free: 4},
+		loop:      l,
+		fs:        fs,
+		opts:      o.withDefaults(),
+		copies:    make(map[uint64]*copyFile, len(found.copies)),
+		writing:   make(map[*copyFile]struct{}),
+		syscalls:  make(map[*loop.Stopwatch]struct{}),
+		extents:   newExtents(),
+		vanished:  make(map[uint64]bool),
+		kept:      make(map[uint64]bool),
+		pieces:    pieces{byKey: make(map[pieceKey]*piece)},
+		space:     space{free: free, measured: l.Now()},
+		onMiss:    func(uint64) {},
+		writes:    limiter{free: 64},
+		creates:   limiter{free: 64},
+		prepares:  limiter{free: 32},
+		reopens:   limiter{free: 64},
+		loads:     limiter{free: 4},
+		sidecars:  limiter{free: 1},
+		tagWrites: limiter{free: 1},
+		scrubs:    limiter{free: 1},
+		deletes:   limiter{free: 4},
 	}
 	for class := range s.queues {
 		s.queues[class].quota.Size = classQuota

@@ -25,6 +25,7 @@ func (c *copyFile) tidy() {
 				c.save(t)
 			case c.unsaved && (quiet >= s.opts.SidecarAfter || c.sidecarDue()):
 				c.save(t)
+				c.saveTags(t)
 			case c.unsaved:
 				c.changed.WaitFor(t, s.opts.SidecarAfter-quiet)
 			case quiet < s.opts.SpareFor:
@@ -39,7 +40,9 @@ func (c *copyFile) tidy() {
 	})
 }
 
-func (c *copyFile) sidecarDue() bool { return c.index.end-c.savedEnd >= c.store.opts.SidecarBytes }
+func (c *copyFile) sidecarDue() bool {
+	return c.index.end-c.savedEnd >= c.store.opts.SidecarBytes || c.tagsDue()
+}
 
 // save brings the sidecar up to date. If that fails the old one is still true,
 // but proves nothing of the last write, so it is tried again.

@@ -14,7 +14,6 @@ package certs
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -59,13 +58,14 @@ type Identity struct {
 
 	retirements retirements
 	handshakes  pacer // of clients
+	tickets     tickets
 	strangers   strangers
 }
 
 type files struct {
 	pair    tls.Certificate
 	trusted *x509.CertPool
-	// forClients is shared by all the clients' connections. Its key lets them resume their sessions, for as long as the files stay the same.
+	// forClients is shared by all the clients' connections.
 	forClients *tls.Config
 }
 
@@ -78,7 +78,18 @@ func Load(dir string, logger *slog.Logger) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Identity{dir: dir, files: f, readAt: time.Now(), complaints: complaints{logger: cmp.Or(logger, slog.Default())}}, nil
+	id := &Identity{dir: dir, readAt: time.Now(), complaints: complaints{logger: cmp.Or(logger, slog.Default())}}
+	id.use(f)
+	return id, nil
+}
+
+// use puts a set of files in force, and ends the sessions that began under any other.
+func (id *Identity) use(f *files) {
+	f.forClients = f.config()
+	f.forClients.ClientAuth, f.forClients.NextProtos = tls.VerifyClientCertIfGiven, []string{"h2"}
+	id.tickets.resumeWith(f.forClients, f.pair.Leaf)
+	id.tickets.forget(f.pair.Leaf)
+	id.files = f
 }
 
 // LoadNode is [Load] for the named node, which others reach at address. It fails
@@ -138,11 +149,6 @@ func readFiles(dir string) (_ *files, err error) {
 		return nil, fmt.Errorf("the certificate in %s: %w", dir, err)
 	}
 	f.trusted, err = ReadAuthorities(filepath.Join(dir, AuthorityFile))
-	f.forClients = f.config()
-	f.forClients.ClientAuth, f.forClients.NextProtos, f.forClients.SessionTicketsDisabled = tls.VerifyClientCertIfGiven, []string{"h2"}, false
-	var ticketKey [32]byte
-	rand.Read(ticketKey[:])
-	f.forClients.SetSessionTicketKeys([][32]byte{ticketKey})
 	return f, err
 }
 
@@ -215,7 +221,7 @@ func (id *Identity) current() *files {
 		id.complaints.logger.Info("loaded a new certificate", "expires", f.pair.Leaf.NotAfter)
 	}
 	if !slices.EqualFunc(f.pair.Certificate, id.files.pair.Certificate, bytes.Equal) || !f.trusted.Equal(id.files.trusted) {
-		id.files = f // Each connection keeps the files that it began with, so they are replaced only by different ones.
+		id.use(f) // Each connection keeps the files that it began with, so they are replaced only by different ones.
 	}
 	return id.files
 }

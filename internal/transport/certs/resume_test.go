@@ -24,8 +24,7 @@ func (p *party) serveClients(t *testing.T) (address string) {
 				return
 			}
 			if conn, _, err := p.ForGRPC().ServerHandshake(raw); err == nil {
-				_, _ = conn.Read(make([]byte, 1))
-				_, _ = conn.Write([]byte{1})
+				echoByte(conn)
 			}
 			raw.Close()
 		}
@@ -50,6 +49,12 @@ func (p *party) remembering() *tls.Config {
 	return config
 }
 
+// anonymous takes a caller's certificate away, as clients have none.
+func anonymous(config *tls.Config) *tls.Config {
+	config.Certificates, config.GetClientCertificate = nil, nil
+	return config
+}
+
 func TestAClientResumesItsSessionUntilTheNodesFilesChange(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(t *testing.T, authority, dir string){
@@ -67,7 +72,7 @@ func TestAClientResumesItsSessionUntilTheNodesFilesChange(t *testing.T) {
 			t.Parallel()
 			authority := t.TempDir()
 			server := load(t, issue(t, authority, node("n1")))
-			address, config := server.serveClients(t), load(t, issue(t, authority, node("n2"))).remembering()
+			address, config := server.serveClients(t), anonymous(load(t, issue(t, authority, node("n2"))).remembering())
 			resumes := func(t require.TestingT) bool {
 				resumed, err := visit(t, address, config)
 				require.NoError(t, err)

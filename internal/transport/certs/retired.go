@@ -30,11 +30,13 @@ func (id *Identity) SetRetired(names []string) {
 	r := &id.retirements
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	names = slices.Sorted(slices.Values(names))
+	id.tickets.setRetired(names)
 	if len(names) == 0 {
 		r.names.Store(nil)
 		return
 	}
-	r.names.Store(new(slices.Sorted(slices.Values(names))))
+	r.names.Store(&names)
 	for _, name := range names {
 		if s, ok := r.standing[name]; ok {
 			s.end()

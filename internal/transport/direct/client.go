@@ -234,7 +234,7 @@ func (c *Client) connect(ctx context.Context) (*clientConn, error) {
 		return nil, err
 	}
 	l := &clientConn{client: c, secure: c.Transport.Info().SecurityProtocol != "insecure"}
-	l.outlet.open(raw)
+	raw = l.outlet.open(raw)
 	inTime := context.AfterFunc(ctx, l.close)
 	if err = l.greet(ctx, raw); !inTime() {
 		err = ctx.Err()

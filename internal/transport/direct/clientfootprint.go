@@ -7,7 +7,10 @@ func (s *Sender) Footprint() []prefetch.Span {
 	l := s.conn
 	spans := []prefetch.Span{prefetch.Of(l)}
 	if l.secure {
-		spans = prefetch.Path(spans, l.conn, "out", "cipher", "aead")
+		spans = prefetch.Path(prefetch.Path(spans, l.conn, "out", "cipher", "aead"), l.conn, "config")
+	}
+	if l.outlet.member != nil {
+		return append(spans, prefetch.Of(l.outlet.member).First())
 	}
 	return prefetch.Path(spans, l.outlet.socket, "fd")
 }
@@ -21,7 +24,11 @@ func (s *Stream) FetchOnArrival(callers ...prefetch.Span) {
 	if l.secure {
 		spans = prefetch.Path(startOfLast(prefetch.Path(spans, l.conn, "rawInput", "buf")), l.conn, "in", "cipher", "aead")
 	}
-	copy(l.outlet.raw.OnArrival[:], append(spans, callers...))
+	footprint := &l.outlet.raw.OnArrival
+	if m := l.outlet.member; m != nil {
+		footprint = &m.onArrival
+	}
+	copy(footprint[:], append(spans, callers...))
 }
 
 // startOfLast shortens the last span, which is that of a buffer, to what a small message fills.

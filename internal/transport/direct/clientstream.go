@@ -55,8 +55,9 @@ func (s *Stream) SendMsg(message any) error {
 // A Sender writes an append stream's messages without waiting. It is part of the connection, whose last call such a stream is.
 type Sender struct {
 	conn *clientConn
-	// opening is the stream, until the first TrySend has made sure that its call is sent.
+	// opening is the stream, until the first Begin has made sure that its call is sent.
 	opening *Stream
+	start   int // of the message, in the buffer that Begin has returned
 }
 
 // Sender returns nil unless the call is an append stream, and its connection can be written without waiting.
@@ -65,31 +66,35 @@ func (s *Stream) Sender() *Sender {
 	if s.reusable || s.conn.outlet.socket == nil {
 		return nil
 	}
-	s.conn.sender = Sender{s.conn, s}
+	s.conn.sender = Sender{conn: s.conn, opening: s}
 	return &s.conn.sender
 }
 
-// TrySend sends an encoded message with one system call, and never waits. It does not keep the message.
-// If the kernel has not taken all of it, TrySend returns false, and [Sender.Flush] must come before any other send.
-func (s *Sender) TrySend(message []byte) (sent bool) {
+// Begin returns a buffer to which the caller appends an encoded message of at most so many bytes, for [Sender.TrySend].
+func (s *Sender) Begin(bytes int) *[]byte {
 	var before mem.BufferSlice
 	if stream := s.opening; stream != nil {
 		before, stream.unsent, s.opening = mem.BufferSlice(stream.unsent), nil, nil
 	}
-	l := s.conn
-	start := before.Len()
-	whole := Buffers.Get(start + headerSize + len(message))
-	defer Buffers.Put(whole)
-	before.CopyTo(*whole)
-	putHeader((*whole)[start:], kindMessage, len(message))
-	copy((*whole)[start+headerSize:], message)
+	s.start = before.Len() + headerSize
+	frames := Buffers.Get(s.start + bytes)
+	*frames = (*frames)[:s.start]
+	before.CopyTo(*frames)
+	return frames
+}
 
-	l.outlet.hold(len(*whole))
+// TrySend sends what [Sender.Begin] has returned with one system call, and frees it. It never waits.
+// If the kernel has not taken all of it, TrySend returns false, and [Sender.Flush] must come before any other send.
+func (s *Sender) TrySend(frames *[]byte) (sent bool) {
+	defer Buffers.Put(frames)
+	putHeader((*frames)[s.start-headerSize:], kindMessage, len(*frames)-s.start)
+	l := s.conn
+	l.outlet.hold(len(*frames))
 	to := io.Writer(&l.outlet)
 	if l.secure {
 		to = l.conn
 	}
-	if _, err := to.Write(*whole); err != nil {
+	if _, err := to.Write(*frames); err != nil {
 		l.hangUp() // RecvMsg then says that the connection is broken.
 	}
 	return l.outlet.tryFlush()

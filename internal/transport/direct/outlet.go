@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
@@ -12,6 +13,11 @@ import (
 // all the TLS records of a message take one system call, and so that a caller who must not wait can write.
 type outlet struct {
 	net.Conn
+	// dialed is for closing and for deadlines, which any goroutine may do while Conn changes.
+	dialed net.Conn
+	// own is the same if the socket may join the crowd. Once it has, member is set, and is Conn too.
+	own    *ownConn
+	member *member
 	// socket is nil unless the connection is plain TCP. A dialer's own kind of connection must see every Write.
 	socket syscall.RawConn
 	// offerOnce is [outlet.offer], bound once so that a write allocates nothing.
@@ -24,13 +30,22 @@ type outlet struct {
 	raw tcp.RawConn // behind Conn, if that is plain TCP
 }
 
-func (o *outlet) open(conn net.Conn) {
+// open returns the connection without the mark of [Own].
+func (o *outlet) open(conn net.Conn) net.Conn {
+	o.dialed = conn
+	if o.own, _ = conn.(*ownConn); o.own != nil {
+		conn = o.own.TCPConn
+	}
 	o.Conn = o.raw.Wrap(conn)
 	if plain, ok := conn.(*net.TCPConn); ok {
 		o.socket, _ = plain.SyscallConn() // If that fails, every write is one that may wait.
 		o.offerOnce = o.offer
 	}
+	return conn
 }
+
+func (o *outlet) Close() error                  { return o.dialed.Close() }
+func (o *outlet) SetDeadline(t time.Time) error { return o.dialed.SetDeadline(t) }
 
 // hold keeps what is written from now on, which is about so many bytes, until a flush has sent it all.
 func (o *outlet) hold(bytes int) {
@@ -63,7 +78,13 @@ func (o *outlet) Write(b []byte) (int, error) {
 func (o *outlet) tryFlush() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.socket.Control(o.offerOnce) != nil || len(*o.held) > 0 {
+	if o.member != nil {
+		n, _ := o.member.transfer(sendNow, *o.held)
+		o.taken(n)
+	} else {
+		_ = o.socket.Control(o.offerOnce) // If the connection is closed, nothing is taken.
+	}
+	if len(*o.held) > 0 {
 		return false
 	}
 	Buffers.Put(o.held)
@@ -73,10 +94,11 @@ func (o *outlet) tryFlush() bool {
 
 // offer makes one system call, which does not block. It leaves any error for flush to meet again.
 func (o *outlet) offer(fd uintptr) {
-	if n, _ := tcp.WriteNow(fd, *o.held); n > 0 {
-		*o.held = (*o.held)[:copy(*o.held, (*o.held)[n:])]
-	}
+	n, _ := tcp.WriteNow(fd, *o.held)
+	o.taken(n)
 }
+
+func (o *outlet) taken(bytes int) { *o.held = (*o.held)[:copy(*o.held, (*o.held)[bytes:])] }
 
 // flush waits until the kernel has taken all that is held.
 func (o *outlet) flush() (err error) {

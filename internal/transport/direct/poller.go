@@ -11,15 +11,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/process/prefetch"
 )
 
-// To wake a thread costs more than to serve a small message. So a poller that is busy with thousands of
-// connections starts its rounds a little apart, and serves several messages in each, as a network card
-// coalesces its interrupts. With few connections, or after a quiet spell, it never makes a message wait.
-// Orders wait for the end of a rest too, so that one wake-up serves both the requests and the answers.
-const (
-	gapPerConn     = 500 * time.Nanosecond
-	minGap, maxGap = 150 * time.Microsecond, time.Millisecond
-)
-
 // The first few connections may be heavy writers, so they are spread over the cores. Thousands
 // are not, and fill one poller after another, so that each round has more messages. A poller that is nearly always
 // busy makes its clients wait for tens of milliseconds, so it is full long before that: see journal/headline-bottleneck.md.
@@ -38,6 +29,8 @@ const (
 	nothing interest = iota
 	readable
 	writable
+	// changes has a socket reported once for each arrival, and when a full one has room again.
+	changes
 )
 
 // A Round is where one poller's sessions gather what they receive. Only that poller's goroutine uses it.
@@ -48,6 +41,7 @@ type Round interface {
 
 // A poller is one goroutine that owns its connections' sockets. In each round it carries out the orders that other goroutines
 // have posted, reads the sockets that are ready, and lets the sessions pass on all that they received.
+// A round has whatever arrived during the last, so rounds grow with the load, and no message is made to wait for others.
 type poller struct {
 	server  *Server
 	sockets *socketSet
@@ -67,8 +61,6 @@ type poller struct {
 	sweepDue bool
 	// woken is set unless the poller may be waiting, and has yet to be told of what is posted.
 	woken, stopped bool
-	// resting is set during a wait that will soon end by itself, and so is not interrupted.
-	resting bool
 }
 
 // choosePoller returns the poller for a connection, and starts each with its first. It returns nil if it cannot.
@@ -141,38 +133,20 @@ func (p *poller) deliver(change func()) bool {
 		return false
 	}
 	change()
-	if !p.woken && !p.resting {
+	if !p.woken {
 		p.sockets.interrupt()
 	}
 	p.woken = true
 	return true
 }
 
-// await returns the sockets that are ready after a rest. Without a rest it waits for a socket or an order.
-func (p *poller) await(rest time.Duration) []int {
-	p.mu.Lock()
-	if p.resting = rest > 0; p.woken && p.resting {
-		p.sockets.rearm()
-	} else if p.woken {
-		p.sockets.interrupt()
-	}
-	p.mu.Unlock()
-	return p.sockets.wait(rest)
-}
-
 func (p *poller) run() {
 	defer context.AfterFunc(p.server.ctx, func() { p.deliver(func() { p.stopped = true }) })()
 	p.scheduleSweep()
-	var (
-		due   orders
-		began time.Time
-		rest  time.Duration
-	)
+	var due orders
 	for {
-		ready := p.await(rest)
-		last := began
-		began = time.Now()
-		obeyed, stopped := p.obey(&due)
+		ready := p.sockets.wait()
+		stopped := p.obey(&due)
 		p.serveReady(ready)
 		if stopped {
 			for _, conn := range p.conns {
@@ -186,21 +160,15 @@ func (p *poller) run() {
 			p.sockets.close()
 			return
 		}
-		gap := min(time.Duration(len(p.conns))*gapPerConn, maxGap)
-		served := len(ready) + obeyed
-		busy := served > 1 || served == 1 && began.Sub(last) < 2*gap
-		if rest = gap - time.Since(began); p.quiet || !busy || rest < minGap || len(ready) == maxReady {
-			rest = 0
-		}
 	}
 }
 
-// obey carries out what has been posted, and reports how many orders that was and whether no more will come. It swaps due, which is empty, for that.
-func (p *poller) obey(due *orders) (count int, stopped bool) {
+// obey carries out what has been posted, and reports whether no more will come. It swaps due, which is empty, for that.
+func (p *poller) obey(due *orders) (stopped bool) {
 	p.mu.Lock()
 	if !p.woken {
 		p.mu.Unlock()
-		return 0, false
+		return false
 	}
 	p.sockets.rearm()
 	*due, p.posted = p.posted, *due
@@ -219,12 +187,11 @@ func (p *poller) obey(due *orders) (count int, stopped bool) {
 			o.conn.obey(o, own)
 		}
 	}
-	count = len(due.list)
 	due.reset()
 	if sweep {
 		p.sweep()
 	}
-	return count, stopped
+	return stopped
 }
 
 func (p *poller) scheduleSweep() {

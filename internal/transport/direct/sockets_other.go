@@ -5,7 +5,6 @@ package direct
 import (
 	"errors"
 	"net"
-	"time"
 )
 
 // Only Linux polls connections. Elsewhere no socketSet can be made, and each call keeps its goroutine.
@@ -13,7 +12,8 @@ type socketSet struct{}
 
 func newSocketSet() (*socketSet, error)                 { return nil, errors.ErrUnsupported }
 func (*socketSet) change(int, interest, interest) error { return errors.ErrUnsupported }
-func (*socketSet) wait(time.Duration) []int             { return nil }
+func (*socketSet) wait() []int                          { return nil }
+func (*socketSet) news(int) (arrived, hungUp bool)      { return false, false }
 func (*socketSet) interrupt()                           {}
 func (*socketSet) rearm()                               {}
 func (*socketSet) close()                               {}

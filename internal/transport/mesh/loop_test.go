@@ -7,13 +7,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/harness/randtest"
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
@@ -47,6 +47,7 @@ func startPair(t testing.TB, secure bool, adjustB ...func(*Config)) (a, b *loope
 		config := Config{
 			Name: name, Address: listener.Addr().String(), Listener: identity.ForNodes(tcp.RawListener(listener)), Dial: identity.DialNode, Logger: logger,
 			Post:    n.live.Post,
+			Aside:   n.live.Aside,
 			Receive: func(from string, f rpc.Frame) { n.endpoint.Receive(from, f) },
 			Broken:  func(node string) { n.live.Post(func() { n.endpoint.Broken(node) }) },
 		}
@@ -75,8 +76,8 @@ var parcelMethod = rpc.Method[parcel, parcel]{Name: "parcel", Lane: rpc.Stream}
 // Each buffer is released as soon as it is sent, so a reference that the mesh failed to take would show as poison.
 func TestPooledFramesOfEverySizeComeBackWhole(t *testing.T) {
 	for _, secure := range []bool{false, true} {
-		// By turns, b's loop makes its own writes and leaves them to its links.
-		a, b := startPair(t, secure, func(c *Config) { c.Busy = func() bool { return randtest.N(2) == 0 } })
+		// Each of b's flushes has a goroutine of its own, so they overlap each other, the loop and the links.
+		a, b := startPair(t, secure, func(c *Config) { c.Aside = func(f func()) { go f() } })
 		b.live.Post(func() {
 			parcelMethod.Handle(b.endpoint, func(_ string, p *parcel, reply func(*parcel, error)) {
 				reply(p, nil)
@@ -118,7 +119,7 @@ func TestTheLoopWritesToAFullSocketWithoutBlocking(t *testing.T) {
 		// Node b reads from its socket only as fast as the test takes frames.
 		frames := make(chan rpc.Frame)
 		a, _ := startPair(t, secure, func(c *Config) {
-			c.Post = nil
+			c.Post, c.Aside = nil, nil
 			c.Receive = func(_ string, f rpc.Frame) {
 				select {
 				case frames <- f:
@@ -138,6 +139,28 @@ func TestTheLoopWritesToAFullSocketWithoutBlocking(t *testing.T) {
 		require.NotZero(t, a.peer("b").links[rpc.Control].backlog.Load(), "the socket never filled")
 		for i := range count {
 			a.peer("b").unanswered.Store(0)
+			require.True(t, equal(next(t, frames), frame(i)), "frame %d", i)
+		}
+	}
+}
+
+func TestFlushesThatOverlapKeepTheOrderOfFrames(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		const count = 20_000
+		frames := make(chan rpc.Frame, count)
+		a, _ := startPair(t, secure, func(c *Config) { c.Receive = func(_ string, f rpc.Frame) { frames <- f } })
+		a.unflushed.postToLoop = func(f func()) { go f() }
+		frame := func(i int) rpc.Frame {
+			return rpc.Frame{Head: bytes.Repeat([]byte{byte(i), byte(i >> 8)}, 1+i%1000/999*inlineBudget)}
+		}
+		a.Send("b", frame(0))
+		require.True(t, equal(next(t, frames), frame(0)))
+		for i := range count {
+			a.peer("b").unanswered.Store(0) // As if the peer had spoken.
+			a.Send("b", frame(i))
+			runtime.Gosched()
+		}
+		for i := range count {
 			require.True(t, equal(next(t, frames), frame(i)), "frame %d", i)
 		}
 	}

@@ -39,8 +39,10 @@ type Config struct {
 
 	// Post runs a function on the node's loop, after what is due already. If Post is nil, the mesh calls such functions at once.
 	Post func(func())
-	// Busy, if set, is called through Post, and reports whether the loop is short of time.
-	Busy func() bool
+	// Aside runs a function off the loop, once the loop has done its present work. If Aside is nil, Post stands in for it.
+	Aside func(func())
+	// Prepare, if set, is given each frame by the goroutine that has read it, before Receive.
+	Prepare func(*rpc.Frame)
 	// Receive is called through Post, and owns a reference to the frame's buffer.
 	Receive func(from string, f rpc.Frame)
 	// Broken is called from the mesh's goroutines. It means that frames to or from the node may have been lost.
@@ -86,6 +88,8 @@ type peer struct {
 	// links has one for each lane, and then those for the large frames of [rpc.Spread].
 	links [rpc.Lanes + spreadLinks]*link
 	turn  atomic.Uint32
+	// queued is what the gauge of a link of [rpc.Spread] showed last.
+	queued atomic.Int64
 }
 
 // New returns a mesh that sends at once, and receives after [Mesh.Serve].
@@ -95,7 +99,10 @@ func New(config Config) *Mesh {
 	if config.Post == nil {
 		m.config.Post = func(f func()) { f() }
 	}
-	m.unflushed = newHandoff(m.config.Post, m.flush)
+	if config.Aside == nil {
+		m.config.Aside = m.config.Post
+	}
+	m.unflushed = newHandoff(m.config.Aside, m.flush)
 	return m
 }
 
@@ -160,21 +167,20 @@ func (m *Mesh) Send(to string, f rpc.Frame) {
 	}
 }
 
-// To wake a link's goroutine takes longer than a small write, so the loop makes small writes itself. But
-// encrypting and copying would soon fill the loop's core, so beyond inlineBudget a flush writes only the smallest.
-// A busy loop makes no writes at all, since all its other work would queue behind each system call.
+// Queued serves [rpc.Endpoint.Queued].
+func (m *Mesh) Queued(to string) time.Duration { return time.Duration(m.peer(to).queued.Load()) }
+
+// To wake a link's goroutine takes longer than a small write, so whoever has run the loop makes the small writes.
+// It makes them one after another, so beyond inlineBudget it leaves all but the smallest to the links, which work side by side.
 const (
 	inlineBudget = 48 << 10
 	alwaysInline = 2 << 10
 )
 
 func (m *Mesh) flush(links []*link) {
-	budget, least := inlineBudget, alwaysInline
-	if m.config.Busy != nil && m.config.Busy() {
-		budget, least = 0, 0
-	}
+	budget := inlineBudget
 	for _, l := range links {
-		budget -= l.flush(max(budget, least))
+		budget -= l.flush(max(budget, alwaysInline))
 	}
 }
 
@@ -207,7 +213,7 @@ func (m *Mesh) peer(name string) *peer {
 	if p == nil {
 		p = &peer{name: name}
 		for lane := range p.links {
-			p.links[lane] = &link{mesh: m, peer: p, wake: make(chan struct{}, 1), limit: maxQueued}
+			p.links[lane] = &link{mesh: m, peer: p, wake: make(chan struct{}, 1), limit: maxQueued, gauged: lane >= int(rpc.Spread)}
 			if lane >= rpc.Lanes {
 				p.links[lane].limit /= spreadLinks
 			}
@@ -266,9 +272,9 @@ func (m *Mesh) receive(conn net.Conn) {
 	if m.config.Greeted != nil {
 		m.config.Greeted(h.From, h.Address)
 	}
-	for {
+	for f := new(rpc.Frame); ; {
 		silences := p.silences.Load()
-		f, err := readFrame(r, maxFrameBytes)
+		*f, err = readFrame(r, maxFrameBytes)
 		if err != nil || m.refusesBuild(p, h) {
 			arrived.post()
 			// A connection from a machine that lost power lingers until a keepalive
@@ -279,7 +285,11 @@ func (m *Mesh) receive(conn net.Conn) {
 			return
 		}
 		p.unanswered.Store(0)
-		arrived.add(f)
+		if m.config.Prepare != nil {
+			m.config.Prepare(f)
+		}
+		arrived.add(*f)
+		*f = rpc.Frame{}
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxUnsent is the most that is encrypted before it is written. It fits the processor's
-	// cache, and is far above inlineBudget, so a write from the loop never waits for room.
+	// cache, and is far above inlineBudget, so a flush never waits for room.
 	maxUnsent = 256 << 10
 	minRoom   = maxUnsent / 64
 	// maxRecord is the most that a TLS record holds.
@@ -30,6 +30,10 @@ type socket struct {
 	secured io.Writer
 	// tryWriteFunc is the method as a value, which would otherwise be allocated for each write.
 	tryWriteFunc func(fd uintptr) bool
+
+	// frames are the few that a flush is writing.
+	frames encoder
+	gauge  tcp.Gauge
 
 	// mu is needed because TLS also writes, to send an alert, from the goroutine that reads.
 	mu     sync.Mutex
@@ -66,10 +70,10 @@ func (s *socket) write(e *encoder) error {
 	return s.drain()
 }
 
-// writeNow writes as much of a few frames as the kernel takes without blocking, and reports
+// writeNow writes as much of its frames as the kernel takes without blocking, and reports
 // whether that was all. If it was not, the next call must be to [socket.write].
-func (s *socket) writeNow(e *encoder) bool {
-	err := s.gather(e)
+func (s *socket) writeNow() bool {
+	err := s.gather(&s.frames)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {

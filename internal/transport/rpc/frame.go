@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
 )
@@ -24,7 +25,7 @@ const (
 // A Frame is one request or reply. Its blobs travel beside it and are never
 // copied or modified. Its head is
 //
-//	| kind (1) | call (8) | name length (1) | method's name | CBOR body, or an error's text |
+//	| kind (1) | call (8) | name length (1) | method's name | CBOR or [Packed] body, or an error's text |
 //
 // In a forwarded request the body follows the length (1) and the name of the node that is to get the reply.
 type Frame struct {
@@ -33,6 +34,16 @@ type Frame struct {
 	Blobs [][]byte
 	// Refs are the pooled buffers in which the head and the blobs lie.
 	Refs buffer.Refs
+
+	// request is set if [Endpoint.Prepare] has unpacked it.
+	request any
+}
+
+func (f *Frame) payload() Payload {
+	if len(f.Blobs) == 0 {
+		return Payload{Blobs: f.Blobs}
+	}
+	return Payload{f.Blobs, f.Refs}
 }
 
 // Pooled returns a copy of the frame in one pooled buffer, as a transport delivers it.
@@ -102,4 +113,13 @@ type Transport interface {
 	// Send retains the frame's buffers until it has written or dropped the frame.
 	// It copies the head and the lists of blobs and buffers, which the caller reuses.
 	Send(to string, f Frame)
+}
+
+// Queued returns how long large frames of [Spread] now wait on the path to a node. That leaves
+// out both nodes' waits for a processor. It is zero unless the transport has a method Queued.
+func (e *Endpoint) Queued(node string) time.Duration {
+	if t, ok := e.transport.(interface{ Queued(string) time.Duration }); ok {
+		return t.Queued(node)
+	}
+	return 0
 }

@@ -27,7 +27,8 @@ type Endpoint struct {
 	Sent, Received uint64
 
 	transport Transport
-	handlers  map[string]func(from string, call uint64, body []byte, p Payload)
+	handlers  map[string]func(from string, call uint64, body []byte, p Payload, prepared any)
+	unpackers map[string]unpacker
 	local     map[string]any // of Handler, by method
 	calls     map[uint64]*call
 	// callsTo has, for each node, the head of a ring of the calls to that node. The head is no call itself.
@@ -51,12 +52,13 @@ type traffic struct {
 func NewEndpoint(l *loop.Loop, name string, transport Transport) *Endpoint {
 	return &Endpoint{
 		Loop: l, Name: name, transport: transport,
-		handlers: map[string]func(string, uint64, []byte, Payload){},
-		local:    map[string]any{},
-		calls:    map[uint64]*call{},
-		callsTo:  map[string]*call{},
-		heard:    map[string]*traffic{},
-		lastCall: l.NewID() >> 1,
+		handlers:  map[string]func(string, uint64, []byte, Payload, any){},
+		unpackers: map[string]unpacker{},
+		local:     map[string]any{},
+		calls:     map[uint64]*call{},
+		callsTo:   map[string]*call{},
+		heard:     map[string]*traffic{},
+		lastCall:  l.NewID() >> 1,
 	}
 }
 
@@ -72,16 +74,13 @@ func (e *Endpoint) Receive(from string, f Frame) {
 	heard.last, heard.bytes = e.Now(), heard.bytes+size
 	kind, id, name, body := f.Parse()
 	defer f.Refs.Release()
-	p := Payload{Blobs: f.Blobs}
-	if len(f.Blobs) > 0 {
-		p.Refs = f.Refs
-	}
+	p := f.payload()
 	if kind == kindForwarded && len(body) > 0 && len(body) > int(body[0]) {
 		kind, from, body = kindRequest, string(body[1:][:body[0]]), body[1:][body[0]:]
 	}
 	if kind == kindRequest {
 		if handle, ok := e.handlers[string(name)]; ok {
-			handle(from, id, body, p)
+			handle(from, id, body, p, f.request)
 		} else {
 			e.fail(from, id, fmt.Errorf("no method %q in this version", name))
 		}
@@ -172,11 +171,22 @@ type Handler[Req, Resp any] func(from string, req *Req, reply func(*Resp, error)
 // Handle serves the method on e.
 func (m Method[Req, Resp]) Handle(e *Endpoint, h Handler[Req, Resp]) {
 	e.local[m.Name] = h
-	e.handlers[m.Name] = func(from string, call uint64, body []byte, p Payload) {
-		req, err := decode[Req](body, p)
-		if err != nil {
-			e.fail(from, call, err)
-			return
+	if _, ok := any(new(Req)).(Packed); ok {
+		e.unpackers[m.Name] = func(body []byte, p Payload) any {
+			if req, err := decode[Req](body, p); err == nil {
+				return req
+			}
+			return nil
+		}
+	}
+	e.handlers[m.Name] = func(from string, call uint64, body []byte, p Payload, prepared any) {
+		req, ok := prepared.(*Req)
+		if !ok {
+			var err error
+			if req, err = decode[Req](body, p); err != nil {
+				e.fail(from, call, err)
+				return
+			}
 		}
 		h(from, req, func(resp *Resp, err error) {
 			if err != nil {
@@ -193,7 +203,7 @@ func (m Method[Req, Resp]) Handle(e *Endpoint, h Handler[Req, Resp]) {
 // makes no garbage of its own: h may keep the fields of the request, but not the request itself.
 func (m Method[Req, Resp]) Listen(e *Endpoint, h func(from string, req *Req)) {
 	req := new(Req)
-	e.handlers[m.Name] = func(from string, _ uint64, body []byte, p Payload) {
+	e.handlers[m.Name] = func(from string, _ uint64, body []byte, p Payload, _ any) {
 		if decodeInto(req, body, p) == nil {
 			h(from, req)
 		}
@@ -268,7 +278,9 @@ var encoding, _ = cbor.EncOptions{Sort: cbor.SortLengthFirst, Time: cbor.TimeRFC
 
 // send sends a message behind the head that has been started.
 func (m Method[Req, Resp]) send(e *Endpoint, to string, message any) {
-	if err := encoding.MarshalToBuffer(message, &e.head); err != nil {
+	if packed, ok := message.(Packed); ok {
+		e.head.Write(packed.Pack(e.head.AvailableBuffer()))
+	} else if err := encoding.MarshalToBuffer(message, &e.head); err != nil {
 		panic(fmt.Sprintf("rpc: %T cannot be encoded: %v", message, err))
 	}
 	f := Frame{Head: e.head.Bytes()}
@@ -286,6 +298,9 @@ func decode[T any](body []byte, p Payload) (*T, error) {
 func decodeInto(message any, body []byte, p Payload) error {
 	if c, ok := message.(carrier); ok {
 		*c.payload() = Payload{p.Blobs, p.Refs.Retain()}
+	}
+	if packed, ok := message.(Packed); ok {
+		return packed.Unpack(body)
 	}
 	return cbor.Unmarshal(body, message)
 }

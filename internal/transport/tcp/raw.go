@@ -48,8 +48,11 @@ type RawConn struct {
 	raw              syscall.RawConn
 	reading, writing transfer
 	// OnArrival is fetched when a read that has had to wait is woken. It belongs to the reader.
-	OnArrival [12]prefetch.Span
+	OnArrival Footprint
 }
+
+// A Footprint is the memory that a small message passes through when it arrives.
+type Footprint [12]prefetch.Span
 
 // A transfer is the state of a read or a write, which a closure would otherwise allocate.
 type transfer struct {

@@ -61,6 +61,32 @@ func Traffic(socket syscall.RawConn) (read, written int64, known bool) {
 	return read, written, known
 }
 
+func progressOf(socket syscall.RawConn) (p progress) {
+	_ = socket.Control(func(fd uintptr) { // It fails only if the connection is closed.
+		var (
+			info   unix.TCPInfo
+			memory [unix.SK_MEMINFO_VARS]uint32
+		)
+		if getOption(fd, unix.IPPROTO_TCP, unix.TCP_INFO, &info) && getOption(fd, unix.SOL_SOCKET, unix.SO_MEMINFO, &memory) {
+			sent := int64(info.Bytes_sent - info.Bytes_retrans)
+			p = progress{
+				written:   sent + int64(info.Notsent_bytes),
+				left:      max(sent-int64(memory[unix.SK_MEMINFO_WMEM_ALLOC]), int64(info.Bytes_acked)),
+				refused:   info.Notsent_bytes > 0 && int64(info.Bytes_acked)+int64(info.Snd_wnd) < sent+int64(info.Snd_mss),
+				roundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+			}
+		}
+	})
+	return p
+}
+
+// getOption makes a raw system call, for the reason that reads and writes do: see [Raw].
+func getOption[T any](fd, level, name uintptr, value *T) bool {
+	size := uint32(unsafe.Sizeof(*value))
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, level, name, uintptr(unsafe.Pointer(value)), uintptr(unsafe.Pointer(&size)), 0)
+	return errno == 0
+}
+
 // Unacknowledged returns how many of the bytes written to a connection its peer has yet to acknowledge.
 func Unacknowledged(conn *net.TCPConn) (bytes int, connected bool) {
 	if socket, err := conn.SyscallConn(); err == nil {

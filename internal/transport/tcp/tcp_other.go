@@ -16,6 +16,8 @@ func GiveUpAfter(net.Conn, time.Duration) {}
 // Traffic knows nothing but on Linux.
 func Traffic(syscall.RawConn) (read, written int64, known bool) { return 0, 0, false }
 
+func progressOf(syscall.RawConn) progress { return progress{} }
+
 // Unacknowledged takes all for acknowledged, but on Linux.
 func Unacknowledged(*net.TCPConn) (bytes int, connected bool) { return 0, true }
 

@@ -8,7 +8,7 @@ at most once.
 from switchyard import aio, errors
 from switchyard._blocking import Client, Log, Writer
 from switchyard._client import Term
-from switchyard._read import Entry
+from switchyard._read import Chunk, Entry
 from switchyard.v1.admin_pb2 import Layout
 
-__all__ = ["Client", "Entry", "Layout", "Log", "Term", "Writer", "aio", "errors"]
+__all__ = ["Chunk", "Client", "Entry", "Layout", "Log", "Term", "Writer", "aio", "errors"]

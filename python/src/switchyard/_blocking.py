@@ -5,7 +5,7 @@ import concurrent.futures
 import datetime
 import os
 import threading
-from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Iterator, Sequence
 from types import TracebackType
 from typing import Any, Self, TypeVar
 
@@ -15,7 +15,7 @@ from switchyard._credentials import StrPath
 from switchyard._iterators import next_chunk
 from switchyard._position import Position
 from switchyard._queue import Send, memory_of
-from switchyard._read import Entry
+from switchyard._read import Chunk, Entry
 from switchyard._writer import checked
 from switchyard.v1 import admin_pb2, log_pb2
 
@@ -67,12 +67,12 @@ _run = _background.run
 class _Read(Generator[T, None, None]):
     """Yields the parts of each chunk. A real generator is over once it has raised, and would look like a whole read."""
 
-    def __init__(self, chunks: AsyncGenerator[list[Entry]], parts: Callable[[list[Entry]], list[T]]) -> None:
-        self._chunks: AsyncGenerator[list[Entry]] | None = chunks
+    def __init__(self, chunks: AsyncGenerator[Chunk], parts: Callable[[Chunk], list[T]]) -> None:
+        self._chunks: AsyncGenerator[Chunk] | None = chunks
         self._parts, self._lock = parts, threading.Lock()
         self._rest: Iterator[T] = iter(())
         # A step that has failed, or whose caller was interrupted, stays the next.
-        self._step: concurrent.futures.Future[list[Entry] | None] | None = None
+        self._step: concurrent.futures.Future[Chunk | None] | None = None
 
     def send(self, value: None = None) -> T:
         if (part := next(self._rest, None)) is not None:
@@ -173,9 +173,14 @@ class Log:
         return Writer(self._log.writer(name, sequence, epoch=epoch, independent=independent, buffer_bytes=buffer_bytes))
 
     def append(
-        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
+        self,
+        *entries: bytes,
+        tags: Sequence[int] = (),
+        expect_tail: int | None = None,
+        fence: int = 0,
+        generation: int | None = None,
     ) -> int:
-        return _run(self._log.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))
+        return _run(self._log.append(*entries, tags=tags, expect_tail=expect_tail, fence=fence, generation=generation))
 
     def lead(self, announcement: bytes) -> Term:
         return _run(self._log.lead(announcement))
@@ -189,6 +194,7 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        tags: Iterable[int] | None = None,
         after_segment: int = 0,
         stop_if_read_only: bool = False,
     ) -> Generator[Entry]:
@@ -199,6 +205,7 @@ class Log:
             since=since,
             last=last,
             limit=limit,
+            tags=tags,
             after_segment=after_segment,
             stop_if_read_only=stop_if_read_only,
         )
@@ -213,9 +220,10 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        tags: Iterable[int] | None = None,
         after_segment: int = 0,
         stop_if_read_only: bool = False,
-    ) -> Generator[list[Entry]]:
+    ) -> Generator[Chunk]:
         chunks = self._log.read_chunks(
             start,
             stop,
@@ -223,6 +231,7 @@ class Log:
             since=since,
             last=last,
             limit=limit,
+            tags=tags,
             after_segment=after_segment,
             stop_if_read_only=stop_if_read_only,
         )
@@ -270,10 +279,15 @@ class Writer:
         self._inbox_bytes = 0
 
     def send(
-        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
+        self,
+        *entries: bytes,
+        tags: Sequence[int] = (),
+        expect_tail: int | None = None,
+        fence: int = 0,
+        generation: int | None = None,
     ) -> concurrent.futures.Future[int]:
         """The future's callbacks run on the client's thread, so they must not block."""
-        loop, send = _background.loop(), checked(entries, expect_tail, fence, generation)
+        loop, send = _background.loop(), checked(entries, tags, expect_tail, fence, generation)
         position = Position()
         with self._lock:
             if self._pipeline.failure is None and self._sender.has_room(self._inbox_bytes):
@@ -304,9 +318,16 @@ class Writer:
             position.set_exception(failure)
 
     def append(
-        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
+        self,
+        *entries: bytes,
+        tags: Sequence[int] = (),
+        expect_tail: int | None = None,
+        fence: int = 0,
+        generation: int | None = None,
     ) -> int:
-        return _run(self._writer.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation))
+        return _run(
+            self._writer.append(*entries, tags=tags, expect_tail=expect_tail, fence=fence, generation=generation)
+        )
 
     def flush(self) -> None:
         _run(self._writer.flush())

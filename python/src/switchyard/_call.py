@@ -81,7 +81,7 @@ async def _is_serving(router: Router, connection: Connection) -> bool:
 
 async def _watched(connection: Connection, attempt: Awaitable[Response], owed_after: float) -> Response:
     with running(attempt) as answer:
-        await connection.await_response(answer, owed_after)
+        await connection.await_answer(answer, owed_after)
     try:
         response = result(answer)
     except errors.Error as error:

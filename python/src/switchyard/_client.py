@@ -5,7 +5,7 @@ import contextlib
 import datetime
 import random
 import secrets
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from types import TracebackType
 from typing import NamedTuple, Self, TypeVar
 
@@ -19,13 +19,13 @@ from switchyard._credentials import Credentials, StrPath
 from switchyard._failures import unknown_outcome
 from switchyard._iterators import Chunks, Entries
 from switchyard._nodes import Nodes
-from switchyard._read import Entry, Reader
+from switchyard._read import Chunk, Entry, Reader
 from switchyard._retry import backoff
 from switchyard._router import Router
 from switchyard._sender import Sender
 from switchyard._terms import Terms
 from switchyard._timeouts import STALL
-from switchyard._writer import Writer, check_options
+from switchyard._writer import Writer, check_options, checked_tags
 from switchyard.v1 import admin_pb2, log_pb2
 
 BUFFER_BYTES = 64 << 20
@@ -177,10 +177,17 @@ class Log:
         return Writer(sender)
 
     async def append(
-        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
+        self,
+        *entries: bytes,
+        tags: Sequence[int] = (),
+        expect_tail: int | None = None,
+        fence: int = 0,
+        generation: int | None = None,
     ) -> int:
         """`Writer.append` on an independent writer that all callers share, so concurrent appends travel together."""
-        return await self._shared.append(*entries, expect_tail=expect_tail, fence=fence, generation=generation)
+        return await self._shared.append(
+            *entries, tags=tags, expect_tail=expect_tail, fence=fence, generation=generation
+        )
 
     async def lead(self, announcement: bytes) -> Term:
         """Makes the caller the log's leader, and shuts out every earlier one, with no lease and no clock.
@@ -210,6 +217,7 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        tags: Iterable[int] | None = None,
         after_segment: int = 0,
         stop_if_read_only: bool = False,
     ) -> AsyncGenerator[Entry]:
@@ -221,6 +229,8 @@ class Log:
 
         Instead of at `start`, it may begin at the first entry whose time is `since` or later, or with the `last` so
         many before the tail or `stop`. Either leaves out what has been trimmed. It ends after `limit` entries.
+
+        With `tags` it yields only the entries that have one of those, and `limit` counts only them.
 
         To go on from an earlier read, give the `segment_id` of the entry before `start` as `after_segment`. The read
         raises `Forked` if the log has been restored without that entry, as does a read that runs through the restore.
@@ -235,6 +245,7 @@ class Log:
             since=since,
             last=last,
             limit=limit,
+            tags=tags,
             after_segment=after_segment,
             stop_if_read_only=stop_if_read_only,
         )
@@ -249,10 +260,15 @@ class Log:
         since: datetime.datetime | None = None,
         last: int | None = None,
         limit: int | None = None,
+        tags: Iterable[int] | None = None,
         after_segment: int = 0,
         stop_if_read_only: bool = False,
-    ) -> AsyncGenerator[list[Entry]]:
-        """`read`, in the chunks that arrive. Their bounds have nothing to do with those of batches."""
+    ) -> AsyncGenerator[Chunk]:
+        """`read`, in the chunks that arrive. Their bounds have nothing to do with those of batches.
+
+        With `tags` it also yields empty chunks: one that says where it starts, unless it has `since`, and then one
+        whenever it has passed entries of other tags. So `Chunk.next` always says how far the read has got.
+        """
         reader = Reader(
             self._router,
             self.name,
@@ -262,6 +278,7 @@ class Log:
             since=since,
             last=last,
             limit=limit,
+            tags=None if tags is None else checked_tags(tags),
             after_segment=after_segment,
         )
         return Chunks(reader.chunks(stop_if_read_only=stop_if_read_only and not follow))

@@ -11,6 +11,7 @@ import grpc
 from switchyard import _dial, _direct, errors
 from switchyard._failures import Left, Stalled, from_status
 from switchyard._timeouts import DIAL_TIMEOUT, LONG_OUTAGE, RECONNECT_TIMEOUT, SILENCE, STALL, Outage, now
+from switchyard._turn import Turn
 from switchyard.v1 import admin_pb2_grpc, log_pb2, log_pb2_grpc
 
 if TYPE_CHECKING:
@@ -48,6 +49,8 @@ class Connection:
         # Since the last of them, calls that were given up have waited from the one time to the other.
         self._silent_from = self._silent_to = -math.inf
         self._outage = Outage()
+        self.turn: Turn | None = None  # set while the router waits to make a spare for it
+        self.answers_owed = 0  # counts the calls in `await_answer`
 
     async def greet(self) -> log_pb2.WatchNodeResponse | None:
         """Connects. Returns None if the node has answered with an error, which other calls will get for themselves."""
@@ -114,16 +117,41 @@ class Connection:
         if isinstance(self.channel, _direct.Channel):
             self.channel.dial_timeout = DIAL_TIMEOUT if limit > LONG_OUTAGE else None
 
+    async def await_answer(
+        self, answer: asyncio.Future[Any], owed_after: float = SILENCE, probe: Callable[[], None] | None = None
+    ) -> None:
+        """Is `await_response` for one that the node has no reason to put off. If that is overdue, so is the turn.
+
+        Halfway there, `probe` asks the node for a sign of life.
+        """
+        began, loop = self._waiting_since(), asyncio.get_running_loop()
+        alarms, probe_at = [], math.inf
+        if self.turn and (early := self.turn.early(began)) is not None:
+            alarms.append(loop.call_at(early, self._router.hurry, self))
+            if probe:
+                alarms.append(loop.call_at(probe_at := (began + early) / 2, probe))
+        self.answers_owed += 1
+        try:
+            await self.await_response(answer, owed_after)
+        finally:
+            self.answers_owed -= 1
+            for alarm in alarms:
+                alarm.cancel()
+        if self.turn:
+            self.turn.answered(began, now() >= probe_at)
+
+    def _waiting_since(self) -> float:
+        if self._silent_to > -math.inf:
+            return self._silent_from + max(now() - self._silent_to - SILENCE / 2, 0)
+        return now()
+
     async def await_response(self, response: asyncio.Future[Any], owed_after: float = SILENCE) -> None:
         """Waits for a response, until the router leaves the node. If the node is silent for long, it tells the router.
 
         If the node has said nothing when the caller gives up, the next call goes on from there. Otherwise a caller
         with a short deadline would never leave a silent node. The pause between them counts for SILENCE / 2 at most.
         """
-        heard = self._heard
-        began = now()
-        if self._silent_to > -math.inf:
-            began = self._silent_from + max(began - self._silent_to - SILENCE / 2, 0)
+        heard, began = self._heard, self._waiting_since()
         remaining = began + owed_after - now()
         while True:
             try:

@@ -78,3 +78,7 @@ def unknown_outcome(cause: errors.Error) -> errors.Unknown:
     error = errors.Unknown(f"the outcome is unknown: {cause}")
     error.__cause__ = cause
     return error
+
+
+def too_old_for_tags() -> errors.Invalid:
+    return errors.Invalid("tags need cluster version 4: upgrade every node, and run 'switchyard upgrade confirm'")

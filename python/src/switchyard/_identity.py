@@ -53,10 +53,13 @@ class Identity:
     @property
     def aged(self) -> bool:
         """Whether half of the window has passed since the writer's last use."""
-        if self._window == 0 or self._epoch is not None:
-            return False
+        return self._window != 0 and self._epoch is None and self.idle > self._window / 2
+
+    @property
+    def idle(self) -> float:
+        """The seconds since the writer's last use."""
         # The monotonic clock stands still while a machine is suspended, and the wall clock does not.
-        return max(time.monotonic(), time.time() - self._wall_clock_offset) - self._last_use > self._window / 2
+        return max(time.monotonic(), time.time() - self._wall_clock_offset) - self._last_use
 
     @property
     def was_away(self) -> bool:

@@ -8,17 +8,17 @@ import asyncio
 from collections.abc import AsyncGenerator, Iterator
 from typing import Any
 
-from switchyard._read import Entry
+from switchyard._read import Chunk, Entry
 
 
-class Chunks(AsyncGenerator[list[Entry], None]):
+class Chunks(AsyncGenerator[Chunk, None]):
     """Takes each step in a task, which outlasts a caller that stops waiting. A step that has failed stays the next."""
 
-    def __init__(self, chunks: AsyncGenerator[list[Entry]]) -> None:
+    def __init__(self, chunks: AsyncGenerator[Chunk]) -> None:
         self._chunks = chunks
-        self._step: asyncio.Task[list[Entry] | None] | None = None
+        self._step: asyncio.Task[Chunk | None] | None = None
 
-    async def asend(self, value: None) -> list[Entry]:
+    async def asend(self, value: None) -> Chunk:
         while self._step is None or not self._step.done():
             if self._step is None:
                 self._step = asyncio.create_task(next_chunk(self._chunks))
@@ -29,7 +29,7 @@ class Chunks(AsyncGenerator[list[Entry], None]):
             raise StopAsyncIteration
         return chunk
 
-    async def athrow(self, *error: Any) -> list[Entry]:
+    async def athrow(self, *error: Any) -> Chunk:
         await self.aclose()
         return await super().athrow(*error)  # It raises the error.
 
@@ -45,14 +45,14 @@ class Chunks(AsyncGenerator[list[Entry], None]):
             self._step.get_loop().call_soon_threadsafe(self._step.cancel)
 
 
-async def next_chunk(chunks: AsyncGenerator[list[Entry]]) -> list[Entry] | None:
+async def next_chunk(chunks: AsyncGenerator[Chunk]) -> Chunk | None:
     return await anext(chunks, None)
 
 
 class Entries(AsyncGenerator[Entry, None]):
     """The entries of some chunks, one at a time."""
 
-    def __init__(self, chunks: AsyncGenerator[list[Entry]]) -> None:
+    def __init__(self, chunks: AsyncGenerator[Chunk]) -> None:
         self._chunks = chunks
         self._rest: Iterator[Entry] = iter(())
 

@@ -12,11 +12,13 @@ from switchyard import errors
 from switchyard._budget import RetryBudget
 from switchyard._credentials import Credentials
 from switchyard._failures import GaveUp
-from switchyard._timeouts import FORGIVE_AFTER, MAX_CONNECT_TIMEOUT, OVERDUE_AFTER, now
+from switchyard._timeouts import BACKLOG_SHARE, FORGIVE_AFTER, MAX_CONNECT_TIMEOUT, OVERDUE_AFTER, now
 
 T = TypeVar("T")
 
 MAX_STREAMS = 4000  # It leaves some of the node's 4,096 for the other calls.
+# This begins the remedy in a node's error, if no node will serve until an operator acts.
+_NEEDS_OPERATOR = "an operator is needed: "
 
 
 class Nodes:
@@ -87,6 +89,7 @@ class Nodes:
 
         A client's only endpoint may be a load balancer, which would take a second connection to another node.
         An endpoint in another spelling may lead elsewhere by now, so it comes last if its node is gone or active.
+        A lost node that is back within the spread cannot take all the clients that it left without a spare at once.
         """
         balanced = len(self.endpoints) == 1 and not self._named
         usable = (
@@ -97,7 +100,12 @@ class Nodes:
             and (endpoint != active or balanced)
         )
         known, own = self.known, self.known(active)
-        return min(usable, key=lambda e: (e in self.gone or known(e) == own, known(e) in same_zone), default=None)
+
+        def rank(endpoint: str) -> tuple[bool, bool, bool]:
+            just_back = now() - self._failed[endpoint] < FORGIVE_AFTER + self.spread
+            return endpoint in self.gone or known(endpoint) == own, known(endpoint) in same_zone, just_back
+
+        return min(usable, key=rank, default=None)
 
     def note_up(self, endpoints: Sequence[str]) -> None:
         """Unless the client spells one of them alike, this says nothing of the nodes that it has not greeted."""
@@ -118,7 +126,7 @@ class Nodes:
         self._failures = [(endpoint, now(), str(why)), *others[:2]]
 
     def random_spread(self) -> float:
-        return random.uniform(0, self.spread)
+        return random.uniform(self.spread / BACKLOG_SHARE, self.spread)
 
     async def attempt(
         self, pause: float, limit: float, connect: Callable[[], Awaitable[T]], overdue: Callable[[], bool] | None = None
@@ -171,6 +179,7 @@ class Nodes:
             async with asyncio.timeout(None if self.timeout is None else max(began + self.timeout - now(), at_least)):
                 yield
         except TimeoutError:
-            recent = "; before that at ".join(f"{at}: {why}" for at, when, why in self._failures if when >= began)
-            hint = f"; the last failure was at {recent}" if recent else ""
+            recent = [f"{at}: {why}" for at, when, why in self._failures if when >= began]
+            hint = f"; the last failure was at {'; before that at '.join(recent)}" if recent else ""
+            hint = next((f"; {why[why.index(_NEEDS_OPERATOR) :]}" for why in recent if _NEEDS_OPERATOR in why), hint)
             raise GaveUp(f"no answer in time{hint}") from None

@@ -32,6 +32,8 @@ _SLOW_ANSWER = 0.2
 # What an entry takes in a request, and a send in memory, beside the data.
 _ENTRY_OVERHEAD = 4
 _SEND_OVERHEAD = 256
+TAG_BYTES = 8
+_HAS_TAGS = 1 << 30  # Added to entries_each, it makes a node refuse a batch whose tags it would drop.
 
 
 class Conditions(NamedTuple):
@@ -40,7 +42,7 @@ class Conditions(NamedTuple):
     generation: int | None
 
 
-Send = tuple[list[bytes], Conditions]
+Send = tuple[list[bytes], Conditions, Sequence[int]]  # with one tag for each entry, or none if all are 0
 
 
 def memory_of(entries: Sequence[bytes]) -> int:
@@ -73,6 +75,7 @@ class Batch:
     first_sent: float | None = None
     last_sent: float = 0
     ends_request: bool = False
+    tags: list[int] = dataclasses.field(default_factory=list)  # one for each entry, or none if all are 0
     foreign_term: bool = False  # Its fence was won in another log than the one that these attempts go to.
 
     @property
@@ -86,8 +89,13 @@ class Batch:
         for (answer, offset), end in zip(self.sends, ends, strict=True):
             entries, tail = self.entries[offset:end], self.conditions.expect_tail
             conditions = self.conditions._replace(expect_tail=None if tail is None else tail + offset)
-            size = memory_of(entries) - _SEND_OVERHEAD
-            yield Batch(conditions, entries, size, len(entries), [(answer, 0)], first_sent=self.first_sent)
+            tags = self.tags[offset:end]
+            size = memory_of(entries) - _SEND_OVERHEAD + len(tags) * TAG_BYTES
+            yield Batch(conditions, entries, size, len(entries), [(answer, 0)], first_sent=self.first_sent, tags=tags)
+
+    def tag_bytes(self, entries: int, tags: Sequence[int]) -> int:
+        """What its tags would gain with a send. The first tag gives every entry before it one too."""
+        return (len(self.entries) + entries - len(self.tags)) * TAG_BYTES if tags or self.tags else 0
 
     def finish(self, outcome: int | errors.Error) -> None:
         behind: errors.Error | None = None
@@ -141,19 +149,23 @@ class Queue:
     def memory(self) -> int:
         return self._bytes + (self.pushed - self.popped) * _SEND_OVERHEAD
 
-    def push(self, entries: Sequence[bytes], conditions: Conditions, answer: Answer) -> None:
+    def push(self, entries: Sequence[bytes], conditions: Conditions, tags: Sequence[int], answer: Answer) -> None:
         size = sum(map(len, entries)) + len(entries) * _ENTRY_OVERHEAD
         last = self.due[-1] if self._join and self.due and len(self) > self.covered else None
         if (
             last is None
             or last.first_sent is not None
             or not self._same_fate(last, conditions)
-            or last.size + size > self._most(self.crowded or self._slow)
+            or last.size + size + last.tag_bytes(len(entries), tags) > self._most(self.crowded or self._slow)
             or len(last.entries) + len(entries) > MAX_BATCH_ENTRIES
             # Readers are told the bounds of each send, which one number can give only if they are of one size.
             or (last.each > 0 and len(entries) not in (0, last.each))
         ):
             self.due.append(last := Batch(conditions))
+        if tags or last.tags:
+            size += last.tag_bytes(len(entries), tags)
+            last.tags += [0] * (len(last.entries) - len(last.tags))
+            last.tags += tags or [0] * len(entries)
         last.sends.append((answer, len(last.entries)))
         last.entries += entries
         last.each = max(last.each, len(entries))
@@ -217,7 +229,8 @@ class Queue:
                 expect_tail=expect_tail,
                 fence=fence,
                 generation=self.generation if generation is None else generation,
-                entries_each=batch.each if batch.each < len(batch.entries) else 0,
+                entries_each=(batch.each if batch.each < len(batch.entries) else 0) + (_HAS_TAGS if batch.tags else 0),
+                tags=batch.tags,
                 divisible=batch.divisible,
             )
             if batch.attempts == 0:

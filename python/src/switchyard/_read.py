@@ -9,7 +9,8 @@ from typing import NamedTuple
 from switchyard import errors
 from switchyard._call import call
 from switchyard._connection import Connection, result, running
-from switchyard._failures import RETRYABLE, GaveUp, Stalled, timed_out
+from switchyard._failures import RETRYABLE, GaveUp, Stalled, timed_out, too_old_for_tags
+from switchyard._pieces import entries_of
 from switchyard._retry import Retrier
 from switchyard._router import Router
 from switchyard._timeouts import SILENCE, now, stretch
@@ -33,19 +34,35 @@ class Entry(NamedTuple):
     """The positions of its atomic batch, which is one call of `append` or `send`."""
     segment_id: int = 0
     """Tells it from any other entry that a restore may put at its position. See `after_segment` in `Log.read`."""
+    tag: int = 0
+    """The one that it was appended with. See `tags` in `Log.read`."""
 
 
-def _entries(response: log_pb2.ReadResponse) -> list[Entry]:
-    entries: list[Entry] = []
-    rest, segment_id = enumerate(response.entries, response.position), response.segment_id
+class Chunk(list[Entry]):
+    """Entries that arrived together. That of a read with tags may have none."""
+
+    next: int
+    """The position that the read has reached. To go on later, give it as `start`."""
+    segment_id: int
+    """That of the entry before `next`, to give as `after_segment`."""
+
+
+def _chunk(response: log_pb2.ReadResponse) -> Chunk:
+    all_data = entries_of(response)
+    entries, count, segment_id = Chunk(), len(all_data), response.segment_id
+    filtered = response.HasField("next")
+    entries.next = response.next if filtered else response.position + count
+    positions = response.positions if filtered else range(response.position, entries.next)
+    rest = zip(positions, all_data, response.tags or itertools.repeat(0), strict=False)
     for span in response.spans:
         when, fence, generation, size = span.time.ToDatetime(datetime.UTC), span.fence, span.generation, span.batch_size
         batch = range(span.batch_start, span.batch_start + size)
-        for position, data in itertools.islice(rest, span.count):
-            if position == batch.stop:
-                batch = range(position, position + size)
-            entries.append(Entry(position, data, when, fence, generation, batch, segment_id))
-    if len(entries) != len(response.entries):
+        for position, data, tag in itertools.islice(rest, span.count):
+            if position >= batch.stop and size:
+                start = position - (position - batch.stop) % size
+                batch = range(start, start + size)
+            entries.append(Entry(position, data, when, fence, generation, batch, segment_id, tag))
+    if len(entries) != count:
         raise errors.Unknown("the spans of a response do not describe its entries")
     return entries
 
@@ -62,11 +79,16 @@ class Reader:
         since: datetime.datetime | None,
         last: int | None,
         limit: int | None,
+        tags: list[int] | None = None,
         after_segment: int = 0,
     ) -> None:
         if since is not None and since.utcoffset() is None:
             raise errors.Invalid("since needs a time zone, as in datetime.now(UTC)")
+        if tags == []:
+            raise errors.Invalid("a read with tags must name at least one")
         self._since, self._last, self._limit = since, last, limit  # until the read is placed
+        self._tags = tags  # With these, the read keeps what is left of its limit.
+        self._started = False  # whether the caller has had a chunk
         self._router, self._nodes = router, router.nodes
         self._log, self._stop, self._follow = log, stop, follow
         self._next = start  # None until an entry has shown where the trim point is
@@ -78,7 +100,7 @@ class Reader:
         self._read_only_since: float | None = None
         self._cut_short: errors.Refused | None = None  # why, once the read has been limited to what can be read
 
-    async def chunks(self, *, stop_if_read_only: bool) -> AsyncGenerator[list[Entry]]:
+    async def chunks(self, *, stop_if_read_only: bool) -> AsyncGenerator[Chunk]:
         nodes, self._progress = self._nodes, now()
         while True:
             async with nodes.deadline(self._progress):
@@ -98,7 +120,8 @@ class Reader:
                     self._note_read_only(error)
                 async with nodes.deadline(self._progress):
                     await self._retry.failed(connection, error)
-        if self._cut_short and self._stop == self._cut_short.value - 1:  # Or else the read has reached its limit.
+        # Otherwise the read has reached its limit.
+        if self._cut_short and self._stop == self._cut_short.value - 1 and self._limit != 0:
             raise self._cut_short
 
     def _note_read_only(self, refusal: errors.Refused) -> None:
@@ -112,13 +135,14 @@ class Reader:
             raise refusal
         self._stop, self._cut_short = min(end, _NO_END if self._stop is None else self._stop), refusal
 
-    async def _stream(self, connection: Connection) -> AsyncGenerator[list[Entry]]:
+    async def _stream(self, connection: Connection) -> AsyncGenerator[Chunk]:
         """Reads from one node, and ends only when the read is over."""
         nodes, patience = self._nodes, self._retry.patience
         request = log_pb2.ReadRequest(
             log=self._log, to=self._stop, follow=self._follow, log_id=self._log_id, last=self._last, limit=self._limit
         )
-        request.after_segment_id = self._after
+        request.after_segment_id, request.knows_tags, request.accepts_zstd = self._after, True, True
+        request.tags.extend(self._tags or ())
         if self._since is not None:
             request.since.FromDatetime(self._since)
         if self._next is not None:
@@ -141,6 +165,8 @@ class Reader:
                         raise errors.Unknown("the node ended the stream")
                     return
                 heard = True
+                if response.HasField("next") != bool(self._tags):
+                    raise too_old_for_tags()
                 if self._next not in (None, response.position):
                     raise errors.Unknown(f"the node sent position {response.position} instead of {self._next}")
                 connection.hear(response.routing if response.HasField("routing") else None)
@@ -151,20 +177,26 @@ class Reader:
                 self._log_id = self._log_id or response.log_id
                 if response.HasField("end"):
                     end = response.end
-                position = response.position + len(response.entries)
-                entries = _entries(response)
-                if entries or response.segment_id:
+                chunk = _chunk(response)
+                position = chunk.next
+                advanced = position > response.position
+                news = advanced or (bool(self._tags) and self._since is None and not self._started)
+                if advanced or response.segment_id:
                     self._after = response.segment_id
-                if entries or self._last is not None:
+                if news or self._last is not None:
                     # This fixes both ends. If each node took the tail anew, a reader slower than the log might never
                     # reach it, and a follower of the last entries would miss those that came as it failed over.
-                    if self._limit is not None:
+                    if self._limit is not None and self._tags:
+                        self._limit -= len(chunk)
+                    elif self._limit is not None:
                         end = min(response.position + self._limit, _NO_END if end is None else end)
+                        self._limit = None
                     self._next, self._stop = position, end
-                    self._since = self._last = self._limit = None
-                if entries:
-                    yield entries
-                    if self._reached(position):
+                    self._since = self._last = None
+                if news:
+                    chunk.segment_id, self._started = self._after, True
+                    yield chunk
+                    if self._reached(position) or self._limit == 0:
                         return
                     idle_since = now()
                 elif now() - idle_since > stretch(SILENCE, self._retry.timeouts):

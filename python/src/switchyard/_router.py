@@ -6,7 +6,7 @@ can. So a client keeps an idle spare connection to a second node, which says whe
 is free: it causes no connection, and no packet but a keepalive each second.
 
 There is one way to move, which is that the spare becomes the active connection. A new spare is made later, at a random
-time.
+time: see `Turn`.
 
     IDLE ──> CONNECTING ──> SETTLED ──> ASKING ──> LEAVING ──> SETTLED, at the spare
                                           │           ^
@@ -28,6 +28,7 @@ from switchyard._connection import Connection
 from switchyard._failures import RETRYABLE, SILENT
 from switchyard._nodes import Nodes
 from switchyard._timeouts import (
+    BACKLOG_SHARE,
     CONNECT_TIMEOUT,
     FORGIVE_AFTER,
     GRACE,
@@ -36,13 +37,16 @@ from switchyard._timeouts import (
     MAX_CONNECT_TIMEOUT,
     MAX_SEARCH_SPREAD,
     MAX_SPARE_PAUSE,
+    RECONNECT_TIMEOUT,
     SILENCE,
     SPARE_TIMEOUT,
     STALL,
     Outage,
     jitter,
+    mostly_late,
     now,
 )
+from switchyard._turn import Turn
 from switchyard.v1 import log_pb2
 
 _LOST = "the other nodes have lost the node, or it is stopping"
@@ -83,6 +87,7 @@ class Router:
         self._outage = Outage()
         self._spare_pause = 0.0  # It doubles while no spare is to be had.
         self._no_spare_until = 0.0  # It leaves the nodes' handshakes to the clients that have no connection at all.
+        self._second_try = False  # whether the candidate is the second of one turn
         self._suspicion = _Suspicion()
         self._waiters: set[asyncio.Future[None]] = set()
 
@@ -125,6 +130,11 @@ class Router:
         """Notes that a call has found its node silent."""
         if connection is self.active:
             self._suspect(SILENT, ())
+
+    def hurry(self, connection: Connection) -> None:
+        """Takes a connection's turn now."""
+        if connection is self.active and connection.turn and self._state is State.SETTLED and self._spare is None:
+            self._take_turn()
 
     def failed(self, connection: Connection, why: errors.Error) -> bool:
         """Notes that a call has failed, and returns whether its connection was still the active one.
@@ -169,7 +179,15 @@ class Router:
             assert self._spare is not None
             self.nodes.blame(self._spare.endpoint, SILENT)
             self._search()
-        elif endpoint := self.nodes.spare_for(self.active.endpoint, self.active.same_zone):
+        else:
+            self._take_turn()
+
+    def _take_turn(self, second_try: bool = False) -> None:
+        """Makes an attempt at a spare for a settled router."""
+        assert self.active is not None
+        self.active.turn, self._second_try = None, second_try
+        if endpoint := self.nodes.spare_for(self.active.endpoint, self.active.same_zone):
+            self._enter(State.SETTLED)
             self._try(endpoint)
         else:
             self._settle()
@@ -187,7 +205,7 @@ class Router:
             self._search()
         else:
             self._spare.ask()
-            self._enter(State.ASKING, SPARE_TIMEOUT + random.uniform(0, min(3 * self.nodes.spread, MAX_SEARCH_SPREAD)))
+            self._enter(State.ASKING, SPARE_TIMEOUT + mostly_late(min(3 * self.nodes.spread, MAX_SEARCH_SPREAD)))
 
     def _connect(self) -> None:
         """Tries the next node for an active connection."""
@@ -217,7 +235,10 @@ class Router:
             return
         self._spare_pause = min(max(2 * self._spare_pause, LINGER), MAX_SPARE_PAUSE)
         pause = max(jitter(self._spare_pause), self._no_spare_until - asyncio.get_running_loop().time())
-        self._enter(State.SETTLED, pause + self.nodes.random_spread())
+        self.active.turn = Turn(
+            opens=now() + pause + self.nodes.spread / BACKLOG_SHARE, due=now() + pause + self.nodes.random_spread()
+        )
+        self._enter(State.SETTLED, self.active.turn.due - now())
 
     def _move(self, why: str) -> None:
         """Leaves the active node for the spare's.
@@ -244,7 +265,9 @@ class Router:
     def _try(self, endpoint: str) -> None:
         """Makes one attempt at a node. While the router is settled nobody waits for it, so it is part of no outage."""
         if self._state is State.SETTLED:
-            pause, limit = 0.0, min(CONNECT_TIMEOUT + self._spare_pause, MAX_CONNECT_TIMEOUT)
+            # A large fleet's handshakes queue, and to give one up would only add another.
+            patience = CONNECT_TIMEOUT + self._spare_pause + min(self.nodes.spread, RECONNECT_TIMEOUT)
+            pause, limit = 0.0, min(patience, MAX_CONNECT_TIMEOUT)
         else:
             pause, limit = self._outage.attempt(CONNECT_TIMEOUT, self.nodes.spread)
         self._drop_candidate()
@@ -298,9 +321,8 @@ class Router:
         if self._state is State.CONNECTING:  # Any node will do, since a call may be what mends the cluster.
             self.active, self._candidate, self._spare_pause = connection, None, 0
             if first is not None:
+                self._no_spare_until = now() + self._spare_delay(first)
                 self._learn(first)
-                wait = jitter(min(2 * first.handshake_backlog_ms / 1000, MAX_SPARE_PAUSE))
-                self._no_spare_until = asyncio.get_running_loop().time() + wait
             self._wake()
             self._settle()
         elif first is None or not self._does_better(connection, first):
@@ -309,6 +331,16 @@ class Router:
             self._drop_spare()
             self._spare, self._candidate = connection, None
             self._told(connection, first)
+
+    def _spare_delay(self, first: log_pb2.WatchNodeResponse) -> float:
+        """How long a router that has just connected leaves the handshakes to clients that have no connection.
+
+        The spread allows for the spares of two nodes' clients. After an outage of every node, all clients need one.
+        """
+        delay, spread = jitter(min(2 * first.handshake_backlog_ms / 1000, MAX_SPARE_PAUSE)), self.nodes.spread
+        if self._outage.wide:
+            return max(delay, min(spread * (2 + random.uniform(0, len(self.nodes.endpoints) / 2)), MAX_SPARE_PAUSE))
+        return delay
 
     def _does_better(self, connection: Connection, response: log_pb2.WatchNodeResponse) -> bool:
         """A spare has to be serving. But if no node is, one that answers is still better than one that is silent,
@@ -324,7 +356,12 @@ class Router:
         self.nodes.blame(self._candidate.endpoint, why)
         self._drop_candidate()
         if self._state is State.SETTLED:
-            self._settle()
+            assert self.active is not None
+            # The next turn is too far off for a call that is waiting, so one more node is tried.
+            if self.active.answers_owed and self._spare is None and not self._second_try:
+                self._take_turn(second_try=True)
+            else:
+                self._settle()
         elif self._state is State.SEARCHING:
             self._search()
         elif self._waiters:
@@ -355,7 +392,8 @@ class Router:
 
     def _learn(self, response: log_pb2.WatchNodeResponse) -> None:
         self.nodes.note_up(response.endpoints)
-        self.nodes.spread = response.spread_ms / 1000
+        # A node that has just started has no clients yet, though the fleet is as large as ever.
+        self.nodes.spread = max(response.spread_ms / 1000, self.nodes.spread * 7 / 8)
 
     def _watch_failed(self, connection: Connection, why: errors.Error) -> None:
         if connection is self._overdue:

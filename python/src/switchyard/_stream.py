@@ -8,7 +8,7 @@ from typing import Any
 from switchyard import errors
 from switchyard._closed import ClosedWriters
 from switchyard._connection import Connection, result, running
-from switchyard._failures import FAILED_CONDITION, RETRYABLE, from_message, timed_out, unknown_outcome
+from switchyard._failures import FAILED_CONDITION, RETRYABLE, from_message, timed_out, too_old_for_tags, unknown_outcome
 from switchyard._identity import LAST_SEQUENCE, Identity
 from switchyard._nodes import Nodes
 from switchyard._queue import Queue
@@ -17,6 +17,8 @@ from switchyard._timeouts import now
 from switchyard.v1 import log_pb2
 
 _SMALL_BYTES = 4 << 10  # which cross any link in time
+_ANSWER_AGE = 1.0  # A node that answers a question by itself speaks of so many seconds before.
+_MAX_ASK_IDLE = 60.0  # It may do so only for a writer that has been idle for less.
 _MAX_IDLE = 10.0  # A stream is closed after so many seconds, so that a client may write to any number of logs in turn.
 
 
@@ -56,6 +58,7 @@ class Stream:
         self._spent = False  # the log takes nothing more from this identity
         self._stale = False  # the stream is ending so that the writer can renew its epoch
         self._heard = False
+        self._probing = False  # a request without batches is due, which a live node responds to at once
         self._asked: float | None = None  # when it asked whether the log knows the writer, until that is answered
 
     def run_on(self) -> bool:
@@ -77,7 +80,7 @@ class Stream:
                         if not (done or queue):
                             raise Restart
                     began = now()
-                    await connection.await_response(reading, retry.patience.timeout)
+                    await connection.await_answer(reading, retry.patience.timeout, self._probe)
                 if (response := result(reading)) is None:
                     raise Restart if self._stale else errors.Unknown("the node ended the stream")
                 if response.stream_id:
@@ -105,6 +108,10 @@ class Stream:
                 retry.patience.ran_out()
             raise
         except errors.Error as error:
+            # A cluster without tags has answered all that it took. A node of 0.2.1 says only that a number is wrong.
+            if isinstance(error, errors.Invalid) and not self._identity.binds and any(b.tags for b in queue.sent):
+                queue.turned_away()
+                raise too_old_for_tags() from error
             # A log may be deleted just after it took a batch. Any other error that comes first is a refusal.
             if error.none_reached_log if isinstance(error, errors.NoSuchLog) else not self._heard:
                 queue.turned_away()
@@ -117,15 +124,26 @@ class Stream:
                 queue.covered = 0
             self._changes.announce()
 
+    def _probe(self) -> None:
+        self._probing = True
+        self._changes.announce()
+
     async def _requests(self) -> AsyncIterator[log_pb2.AppendStreamRequest]:
-        # The batches wait for the stream's ID, and name it. A proxy that repeats the stream then lands nothing by the
-        # copy, so the queue's counts of attempts are true.
+        # New batches wait for the stream's ID, and name it. A proxy that repeats the stream then lands none by the
+        # copy, so a batch that counts as having had one attempt has had no other. Those that may have landed already
+        # never count so again, and so they go with the greeting.
         if self._greeting.bind:
+            if self._queue.unresolved and self._queue.ready:
+                self._queue.take(self._greeting, 0, self._identity.least_fence)
             yield self._greeting
         while self._greeting.bind and not self._over:
             await asyncio.wait([self._changes.next()])
         queue, request = self._queue, self._greeting
         while not self._over:
+            probing, self._probing = self._probing, False
+            if probing and request is not self._greeting and (queue.sent or self._asked is not None):
+                yield log_pb2.AppendStreamRequest()
+                continue
             may_begin = self._may_begin()
             if not queue.ready or self._asked is not None or (queue.must_wait(may_begin) and queue.unresolved):
                 await asyncio.wait([self._changes.next()])
@@ -135,7 +153,8 @@ class Stream:
                 self._stale = True
                 return
             if queue.must_wait(may_begin):  # A batch that is out of sequence asks whether the log knows the writer.
-                self._asked, queue.covered, request.independent = time.monotonic(), len(queue), True
+                self._asked, queue.covered = time.monotonic(), len(queue)
+                request.independent, request.only_asks = True, self._identity.idle < _MAX_ASK_IDLE
                 request.batches.add(sequence=LAST_SEQUENCE)
             else:
                 queue.take(request, may_begin, self._identity.least_fence)
@@ -161,7 +180,7 @@ class Stream:
             if self._asked is not None:
                 if isinstance(error, errors.Expired):
                     raise Spent
-                identity.checked, self._asked = self._asked, None
+                identity.checked, self._asked = self._asked - (_ANSWER_AGE if error is None else 0), None
                 return
             if (
                 isinstance(error, errors.Expired)

@@ -24,6 +24,10 @@ LONG_OUTAGE, DIAL_TIMEOUT = 5.0, 2.0
 OVERDUE_AFTER = DIAL_TIMEOUT + CONNECT_TIMEOUT
 MAX_CONNECT_PAUSE = 1.0  # between attempts, but for the spread that the cluster asks for
 MAX_SPARE_PAUSE = 60.0  # between attempts to get a spare
+# A handshake costs as much as ten appends, so the first eighth of the spread is left to those that a failover held up.
+BACKLOG_SHARE = 8
+# After so many failed attempts, it is likelier that the whole cluster is down than that each of those nodes is.
+_WIDE_ATTEMPTS = 3
 
 
 def now() -> float:
@@ -39,6 +43,11 @@ def jitter(seconds: float) -> float:
     return seconds * random.uniform(0.5, 1)
 
 
+def mostly_late(seconds: float) -> float:
+    """Draws a time that is seldom in the first half, so that a cluster which was paused wakes to few connections."""
+    return seconds * max(random.random() for _ in range(3))
+
+
 class Outage:
     """Paces connection attempts while no node answers.
 
@@ -49,6 +58,12 @@ class Outage:
     def __init__(self) -> None:
         self._began: float | None = None
         self._last_attempt: float | None = None
+        self._attempts = 0
+
+    @property
+    def wide(self) -> bool:
+        """Whether every other client of the cluster is probably trying to connect too."""
+        return self._attempts > _WIDE_ATTEMPTS
 
     def begin(self, since: float) -> None:
         """Notes that the client has needed an answer since a time, unless it knows of this outage already.
@@ -61,18 +76,27 @@ class Outage:
         else:
             over = self._began is None or now() - self._began > LONG_OUTAGE
         if over:
-            self._began, self._last_attempt = since, None
+            self._began, self._last_attempt, self._attempts = since, None, 0
 
     def end(self) -> None:
-        self._began = self._last_attempt = None
+        self._began, self._last_attempt, self._attempts = None, None, 0
 
     def attempt(self, least_timeout: float, spread: float) -> tuple[float, float]:
-        """Returns the pause before the next attempt, and that attempt's timeout."""
+        """Returns the pause before the next attempt, and that attempt's timeout.
+
+        When a large fleet connects all at once, its attempts keep the nodes from starting, and then queue for their
+        handshakes. An attempt that is given up has wasted its part of one. So they are fewer, and wait longer.
+        """
         self.begin(now())
         assert self._began is not None
         lasted, pause = now() - self._began, 0.0
+        self._attempts += 1
         if self._last_attempt is not None:
-            pause = max(self._last_attempt + jitter(min(0.001 + lasted / 2, MAX_CONNECT_PAUSE + spread)) - now(), 0)
+            gap = jitter(min(0.001 + lasted / 2, MAX_CONNECT_PAUSE + spread))
+            if self.wide:
+                gap = max(gap, random.uniform(0, min(spread / 4, 2 * MAX_CONNECT_PAUSE)))
+                least_timeout = max(least_timeout, min(spread, LONG_OUTAGE))
+            pause = max(self._last_attempt + gap - now(), 0)
         self._last_attempt = now() + pause
         return pause, min(max(lasted, least_timeout), MAX_CONNECT_TIMEOUT)
 

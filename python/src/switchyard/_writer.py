@@ -1,13 +1,15 @@
 """Appending in order and at most once, with many appends in flight."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from types import TracebackType
 from typing import Self
 
 from switchyard import errors
-from switchyard._queue import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Conditions, Send
+from switchyard._queue import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, TAG_BYTES, Conditions, Send
 from switchyard._sender import Sender
+
+_FREE_TAGS = 4096  # So many of a batch's tags do not count towards its size.
 
 
 class Writer:
@@ -26,18 +28,25 @@ class Writer:
         self._sender, self._pipeline = sender, sender.queue.resume()
 
     async def send(
-        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
+        self,
+        *entries: bytes,
+        tags: Sequence[int] = (),
+        expect_tail: int | None = None,
+        fence: int = 0,
+        generation: int | None = None,
     ) -> asyncio.Future[int]:
         """Queues one atomic batch, and returns the future position of its first entry.
 
         It waits while the buffer is full. If it raises, the batch is not appended and uses no token. A queued batch
         cannot be taken back, not even by cancelling its future.
 
+        `tags` has a 64-bit number for each entry, by which readers can choose it. Without them, all are 0.
+
         The batch fails with `WrongTail` unless the tail is `expect_tail`, and with `Fenced` if `fence` is below the
         log's fence, which it otherwise raises. `generation` is the one that `fence` belongs to, which `Log.bounds`
         gives. A batch with neither is of the generation in which its pipeline's writer began.
         """
-        send = checked(entries, expect_tail, fence, generation)
+        send = checked(entries, tags, expect_tail, fence, generation)
         if not self._sender.has_room(0):
             await self._sender.await_room()
         answer: asyncio.Future[int] = asyncio.get_running_loop().create_future()
@@ -45,10 +54,15 @@ class Writer:
         return answer
 
     async def append(
-        self, *entries: bytes, expect_tail: int | None = None, fence: int = 0, generation: int | None = None
+        self,
+        *entries: bytes,
+        tags: Sequence[int] = (),
+        expect_tail: int | None = None,
+        fence: int = 0,
+        generation: int | None = None,
     ) -> int:
         """Sends a batch and waits for its position. After a timeout, which is `Unknown`, the writer goes on trying."""
-        answer = await self.send(*entries, expect_tail=expect_tail, fence=fence, generation=generation)
+        answer = await self.send(*entries, tags=tags, expect_tail=expect_tail, fence=fence, generation=generation)
         async with self._sender.nodes.deadline():
             return await answer
 
@@ -100,18 +114,36 @@ def check_options(log: str, name: str | None, sequence: int, epoch: int | None) 
     _check_number("epoch", 0 if epoch is None else epoch)
 
 
-def checked(entries: Sequence[bytes], expect_tail: int | None, fence: int, generation: int | None) -> Send:
+def checked(
+    entries: Sequence[bytes], tags: Sequence[int], expect_tail: int | None, fence: int, generation: int | None
+) -> Send:
     """A retry must repeat a send's bytes, and one bad argument must not reach a request that others share."""
     copies = [entry if type(entry) is bytes else bytes(memoryview(entry)) for entry in entries]
     _check_number("fence", fence)
     _check_number("generation", 0 if generation is None else generation)
     _check_number("expect_tail", 0 if expect_tail is None else expect_tail)
-    if (size := sum(map(len, copies))) > MAX_BATCH_BYTES or len(copies) > MAX_BATCH_ENTRIES:
+    size = sum(map(len, copies))
+    if tags != ():
+        tags = checked_tags(tags)
+        if tags and len(tags) != len(copies):
+            raise errors.Invalid(f"{len(copies)} entries cannot have {len(tags)} tags: give one for each, or none")
+        tags = tags if any(tags) else ()
+        size += max(len(tags) - _FREE_TAGS, 0) * TAG_BYTES
+    if size > MAX_BATCH_BYTES or len(copies) > MAX_BATCH_ENTRIES:
         raise errors.TooLarge(
             f"a batch of {len(copies)} entries and {size} bytes is over the limit of "
             f"{MAX_BATCH_ENTRIES} entries and {MAX_BATCH_BYTES} bytes"
         )
-    return copies, Conditions(expect_tail, fence, 0 if fence and generation is None else generation)
+    return copies, Conditions(expect_tail, fence, 0 if fence and generation is None else generation), tags
+
+
+def checked_tags(tags: Iterable[int]) -> list[int]:
+    if not isinstance(tags, Iterable) or isinstance(tags, str | bytes):
+        raise errors.Invalid(f"tags must be a list of numbers, not {tags!r}")
+    copy = list(tags)
+    for tag in copy:
+        _check_number("a tag", tag)
+    return copy
 
 
 def _check_number(name: str, number: int) -> None:

@@ -4,9 +4,14 @@ const (
 	replica     = "internal/loglets/quorum/replica.go"
 	seal        = "internal/loglets/quorum/seal.go"
 	firm        = "internal/loglets/quorum/firm.go"
+	hold        = "internal/loglets/quorum/hold.go"
+	holder      = "internal/loglets/quorum/holder.go"
+	fourth      = "internal/loglets/quorum/fourth.go"
+	notice      = "internal/loglets/quorum/notice.go"
 	tally       = "internal/loglets/quorum/tally.go"
 	successor   = "internal/control/handover/successor.go"
 	sequencer   = "internal/log/sequencer/sequencer.go"
+	cutting     = "internal/log/sequencer/cut.go"
 	commitPoint = "internal/log/sequencer/commit.go"
 )
 
@@ -32,7 +37,7 @@ var bugs = []bug{
 		{replica, "		reply(nil, errDeleted)\n	default:", "reply(nil, errDeleted)\ndefault:\nc.next = req.From + loglet.Offset(len(req.Blobs))"},
 	}},
 	{"minority-commits", "", []edit{
-		{"internal/loglets/quorum/append.go", "if a.commit < a.committable() {", "if a.commit < a.committable() || a.commit < a.reached(1, (*stream).firmBelow) && possible < majority(a.placement) && a.commit < a.next {"},
+		{"internal/loglets/quorum/append.go", "if a.commit < a.onFirm() || a.onEveryCopy(a.from(a.commit)[0]) {", "if a.commit < a.onFirm() || a.onEveryCopy(a.from(a.commit)[0]) || a.commit < a.reached(1, (*stream).firmBelow) && possible < majority(a.placement) && a.commit < a.next {"},
 	}},
 
 	// What a new segment does first, and where it goes.
@@ -43,15 +48,15 @@ var bugs = []bug{
 		{sequencer, "cmp.Or(r.lastWindow, backlogBytes)", "firstWindowBytes"},
 	}},
 	{"one-batch-a-turn", "", []edit{
-		{sequencer, "rest := s.queuedBytes / 2;", "rest := s.queuedBytes;"},
+		{cutting, "rest := s.queuedBytes / 2;", "rest := s.queuedBytes;"},
 	}},
 	{"retry-appends-behind-its-begin", "", []edit{
-		{sequencer, " && !s.Segment.Origin.Retry", ""},
+		{cutting, " && !s.Segment.Origin.Retry", ""},
 	}},
 
 	// What a reader is told of an entry.
 	{"entries-go-by-own-clock", "", []edit{
-		{sequencer, "s.batchTime(), description, s.records", "s.host.Now(), description, s.records"},
+		{sequencer, "s.stageBatch(u, s.batchTime())", "s.stageBatch(u, s.host.Now())"},
 	}},
 	{"time-by-the-fastest-clock", "", []edit{
 		{"internal/cluster/health/time.go", "lows[len(lows)-majority]", "lows[len(lows)-1]"},
@@ -73,6 +78,23 @@ var bugs = []bug{
 	}},
 	{"read-inside-a-batch-moves-its-start", "", []edit{
 		{"internal/storage/batch/span.go", "first - (first-a.BatchStart)%Position(a.BatchSize)", "first"},
+	}},
+
+	// Tags.
+	{"index-hides-a-cell", "", []edit{
+		{"internal/storage/tagindex/search.go", "if !found[i] && c.From", "if (!found[i] || i%2 == 1) && c.From"},
+	}},
+	{"skip-passes-a-batch", "", []edit{
+		{"internal/log/virtuallog/skip.go", "min(known.without[0].To, end-1)", "min(known.without[0].To+1, end-1)"},
+	}},
+	{"grouped-tags-lose-a-run", "", []edit{
+		{"internal/log/virtuallog/filter.go", "runs, rest = append(runs, rest[0]), rest[1:]", "runs, rest, f = append(runs, rest[0]), rest[1:], f[1:]"},
+	}},
+	{"limit-passes-unsent-entries", "", []edit{
+		{"internal/log/gateway/filter.go", "			end = to\n", ""},
+	}},
+	{"shard-is-told-no-progress", "", []edit{
+		{"internal/log/gateway/read.go", "if next == chunk.Position || ", "if chunk.Count == 0 && next < r.To || "},
 	}},
 
 	// Appends that are sent to a successor before its begin.
@@ -108,14 +130,14 @@ var bugs = []bug{
 
 	// The fast commit rule.
 	{"bare-majority-commits", "FAST=2", []edit{
-		{firm, "{ return max(2, len(p.Members)) }", "{ return majority(p) }"},
+		{firm, "a.reached(len(a.placement.Members), ", "a.reached(majority(a.placement), "},
 	}},
 	{"four-of-five-commit-bare", "FAST=4", []edit{
-		{firm, "{ return max(2, len(p.Members)) }", "{ return majority(p) + 1 }"},
+		{firm, "a.reached(len(a.placement.Members), ", "a.reached(majority(a.placement)+1, "},
 	}},
 	{"all-that-are-up-commit", "BUG_ALL_THAT_ARE_UP", []edit{
-		{"internal/loglets/quorum/append.go", " && len(a.streams) >= fastQuorum(p)", ""},
-		{firm, "below := a.reached(fastQuorum(a.placement), ", "below := a.reached(min(len(a.streams), fastQuorum(a.placement)), "},
+		{"internal/loglets/quorum/append.go", " && len(a.streams) == len(p.Members)", ""},
+		{firm, "a.reached(len(a.placement.Members), ", "a.reached(len(a.streams), "},
 	}},
 	{"one-firm-is-enough", "BUG_ONE_FIRM", []edit{
 		{firm, "a.reached(majority(a.placement), (*stream).firmBelow)", "min(a.onMajority, a.reached(1, (*stream).firmBelow))"},
@@ -127,11 +149,27 @@ var bugs = []bug{
 		{firm, "c.acknowledged < req.Below;", "c.acknowledged < req.Below && c.sealed;"},
 	}},
 	{"one-vouched-replica-decides", "BUG_ONE_VOUCHED_DECIDES", []edit{
-		{seal, "if _, _, ok := reports.decide(); !ok && out == 0 {", "if r != nil && r.Assurance == Vouched { reports = tally{{Sure, r.Commit, r.Tail, false}, {Sure, r.Commit, r.Tail, false}, {Sure, r.Commit, r.Tail, false}, nil, nil}[:len(reports)] } else if _, _, ok := reports.decide(); !ok && out == 0 {"},
+		{seal, "if _, _, ok := reports.decide(); ok || out == 0 {", "if r != nil && r.Assurance == Vouched { reports = tally{{Sure, r.Commit, r.Tail, false, false}, {Sure, r.Commit, r.Tail, false, false}, {Sure, r.Commit, r.Tail, false, false}, nil, nil}[:len(reports)] }\nif _, _, ok := reports.decide(); ok || out == 0 {"},
 	}},
 	{"witnessed-log-commits-fast", "", []edit{
-		{"internal/loglets/quorum/append.go", "p.FastCommit && ", ""},
+		{"internal/control/placement/placement.go", "FastCommit: pl.CommitsFast(layout)", "FastCommit: true"},
 	}},
+
+	// The fourth copy.
+	{"holder-is-not-awaited", "", []edit{{firm, " && (a.holder == nil || b.held)", ""}}},
+	{"begin-skips-witnesses", "BUG_BEGIN_SKIPS_WITNESSES", []edit{{firm, " && b.offset > 0", ""}}},
+	{"full-ring-acknowledges", "BUG_FULL_RING_ACKNOWLEDGES", []edit{{holder, "r.endpoint.Since(arrived)}, err)", "r.endpoint.Since(arrived)}, nil)"}}},
+	{"holder-is-not-sealed", "BUG_HOLDER_IS_NOT_SEALED", []edit{{holder, "	r.state(m).sealed = true\n", ""}}},
+	{"blank-holder-counts", "BUG_BLANK_HOLDER_COUNTS", []edit{{fourth, "holder != nil && !holder.Blank", "holder != nil"}}},
+	{"holder-forgets-at-commit", "BUG_FORGETS_AT_COMMIT", []edit{{hold, "Covered: a.covered()}", "Covered: a.commit}"}}},
+	{"holder-forgets-on-one-firm", "BUG_FORGETS_ON_ONE_FIRM", []edit{{hold, "a.reached(majority(a.placement), ", "a.reached(1, "}}},
+	{"two-witnesses-cover", "BUG_TWO_WITNESSES_COVER", []edit{{"internal/cluster/vouch/third.go", "count) >= wantedHolders && ", "count) >= Holders && "}}},
+	{"holder-forgets-an-open-segment", "", []edit{{"internal/control/repair/rings.go", "need(c.Open().Placement.AllHolders())", ""}}},
+	{"holder-is-not-asked", "BUG_HOLDER_IS_NOT_ASKED", []edit{{fourth, "p.CommitsFast() && tail > 0", "false"}}},
+	{"two-copies-suffice", "BUG_TWO_COPIES_SUFFICE", []edit{{fourth, "copiesToSeal = 3", "copiesToSeal = 2"}}},
+	{"holder-is-needed", "BUG_HOLDER_IS_NEEDED", []edit{{fourth, "!settled && copies < copiesToSeal", "!settled && (copies < copiesToSeal || p.Holder != nil && holder == nil)"}}},
+	{"nobody-tells", "BUG_NOBODY_TELLS", []edit{{notice, "maxListeners = 4", "maxListeners = 0"}}},
+	{"one-replica-tells", "BUG_ONE_REPLICA_TELLS", []edit{{notice, "c.company == nil ||", "c.company == nil || c.company.Members[1] != r.endpoint.Name ||"}}},
 
 	// Older disks.
 	{"part-put-back-unnoticed", "", []edit{
@@ -149,7 +187,7 @@ var bugs = []bug{
 
 	// A death during a restart.
 	{"no-quorum-vouches", "", []edit{
-		{"internal/cluster/vouch/verdict.go", " || l.Proven(incarnation)", ""},
+		{"internal/cluster/vouch/verdict.go", "l.Proven(incarnation) || ", ""},
 	}},
 	{"dead-replica-stays-in-the-segment", "", []edit{
 		{"internal/control/controller/assess.go", "len(absent) > 0 &&", "false &&"},
@@ -331,20 +369,19 @@ var bugs = []bug{
 		{"internal/log/virtuallog/locate.go", "return e.Next - 1, nil", "return e.Next, nil"},
 	}},
 	{"shares-are-merged-out-of-order", "", []edit{
-		{"internal/flow/stripe/schedule.go", "r.chunks.Items()[0].Position <= s.next })", "r.chunks.Items()[0].Position <= s.next+1 })"},
-		{"internal/flow/stripe/schedule.go", "c.Position != s.next || ", ""},
+		{"internal/flow/stripe/schedule.go", "r.chunks.Items()[0].Position <= s.next {", "r.chunks.Items()[0].Position <= s.next+1 {"},
 	}},
 	{"silent-stripe-server-is-waited-for", "", []edit{
-		{"internal/flow/stripe/schedule.go", "late >= lateAfter && ", "late >= lateAfter && false && "},
+		{"internal/flow/stripe/late.go", "if late < noticeAfter {", "if late < noticeAfter || true {"},
 	}},
 	{"slow-stripe-server-gets-more-stripes", "", []edit{
 		{"internal/flow/stripe/deal.go", "		return p.limit\n", "		return Slots\n"},
 	}},
 	{"server-is-blamed-though-all-are-late", "", []edit{
-		{"internal/flow/stripe/schedule.go", "lateFactor       = 3", "lateFactor       = 0"},
+		{"internal/flow/stripe/late.go", "promptAfter = 10 * time.Second", "promptAfter = 0 * time.Second"},
 	}},
 	{"quiet-log-stays-striped", "", []edit{
-		{"internal/flow/stripe/schedule.go", " || s.now-s.progressed >= s.longestWait()", ""},
+		{"internal/flow/stripe/schedule.go", " || idle >= quietAfter && !ahead", ""},
 	}},
 	{"sequencer-serves-readers", "", []edit{
 		{"internal/log/gateway/stripes.go", " || node.Name == open.Sequencer", ""},
@@ -353,7 +390,7 @@ var bugs = []bug{
 		{"internal/loglets/quorum/read.go", "2*quickest+slowBy:", "2*quickest+slowBy && false:"},
 	}},
 	{"readers-take-the-whole-link", "", []edit{
-		{"internal/flow/headroom/headroom.go", "queued = max(queued, l.queued)", "_ = l.queued"},
+		{"internal/flow/headroom/headroom.go", "p.Link = max(p.Link, l.queued)", "_ = l.queued"},
 	}},
 	{"history-fills-the-next-replicas-link", "", []edit{
 		{"internal/flow/headroom/headroom.go", "	return inUse\n", "	return inUse && false\n"},
@@ -365,7 +402,7 @@ var bugs = []bug{
 		{"internal/log/virtuallog/read.go", "bytes = s.portion(behind)", "_ = bytes"},
 	}},
 	{"clients-take-the-whole-link", "", []edit{
-		{"internal/log/gateway/read.go", "if c.Bytes >= pacedBytes {", "if c.Bytes >= pacedBytes && false {"},
+		{"internal/log/gateway/read.go", "bytes >= pacedBytes {", "bytes >= pacedBytes && false {"},
 	}},
 	{"light-log-is-fetched-from-a-replica", "", []edit{
 		{"internal/log/sequencer/followers.go", "!s.followed || len(b) > inlineBytes", "true"},
@@ -402,6 +439,17 @@ var bugs = []bug{
 		{"internal/flow/credit/account.go", "shared := l.logs[log]", "log = log[:0]\n	shared := l.logs[log]"},
 	}},
 
+	// Compression.
+	{"frame-reaches-beyond-the-read", "", []edit{
+		{"internal/log/virtuallog/expand.go", " || p.End.Position > s.To", ""},
+	}},
+	{"frames-pass-plain-entries", "", []edit{
+		{"internal/log/gateway/read.go", "Frame{p.Frame, len(c.Pieces)}", "Frame{p.Frame, 0}"},
+	}},
+	{"batch-passes-the-stage", "", []edit{
+		{"internal/log/sequencer/compress.go", "!compress && s.staged.Len() == 0", "!compress"},
+	}},
+
 	// Tokens.
 	{"writers-lost-in-swap", "BUG_TABLE_LOST", []edit{
 		{
@@ -411,8 +459,8 @@ var bugs = []bug{
 	}},
 	{"duplicate-answered-at-once", "BUG_DUPLICATE_ANSWERED_AT_ONCE", []edit{
 		{
-			sequencer, "	s.send(batch.EncodePooled(",
-			"if len(s.records) == 0 && description == nil { earlier := s.decided.Len() - whole; all := slices.Clone(s.decided.Items()); s.decided = fifo.Queue[*submission]{}; for i, sub := range all { if i < earlier { s.decided.Push(sub) } else { sub.reply(sub.answers, nil) } }; return }\ns.send(batch.EncodePooled(",
+			cutting, "	s.send(batch.Prepare(",
+			"if len(s.records) == 0 && description == nil { earlier := s.decided.Len() - whole; all := slices.Clone(s.decided.Items()); for range all { s.decided.Pop() }; for i, sub := range all { if i < earlier { s.decided.Push(sub) } else { sub.reply(sub.answers, nil) } }; return }\ns.send(batch.Prepare(",
 		},
 	}},
 	{"any-sequence-lands", "BUG_ANY_SEQUENCE", []edit{
@@ -440,7 +488,7 @@ var bugs = []bug{
 		{"client/identity.go", "LogId: bounds.LogId, Replays", "Replays"},
 	}},
 	{"idle-writer-keeps-its-epoch", "", []edit{
-		{"client/identity.go", "if w.window == 0 ||", "if true ||"},
+		{"client/identity.go", "return w.window != 0 &&", "return false &&"},
 	}},
 	{"unresolved-append-goes-to-the-next-log", "", []edit{
 		{"client/writer.go", "w.failUnresolved(e)", ""},
@@ -686,7 +734,7 @@ var bugs = []bug{
 		{"node/labels.go", "case cluster != m.Cluster &&", "case false &&"},
 	}},
 	{"member-runs-on-anothers-data", "", []edit{
-		{"internal/meta/embedded/wal.go", "case owner != 0 && owner != id:", "case false:"},
+		{"internal/meta/embedded/wal.go", "case s.owner != 0 && s.owner != id:", "case false:"},
 	}},
 	{"any-backup-is-restored", "", []edit{
 		{"node/restore.go", "if f.foreignTo(backup) {", "if false {"},
@@ -737,13 +785,13 @@ var bugs = []bug{
 		{"internal/cluster/health/capacity.go", "err == nil && result.Passed &&", "err == nil &&"},
 	}},
 	{"a-starved-sequencer-blames-its-link", "", []edit{
-		{"internal/cluster/health/capacity.go", "t.self.stalled > starvedShare", "false"},
+		{"internal/cluster/health/pressure.go", "t.self.stalled > starvedShare", "false"},
 	}},
 	{"a-nearly-full-disk-refuses-a-begin", "", []edit{
 		{"internal/loglets/quorum/replica.go", "case req.From == 0:", "case false:"},
 	}},
 	{"a-nearly-full-disk-refuses-a-repair", "", []edit{
-		{"internal/loglets/quorum/replica.go", "r.Writing()\n		r.Store.WriteUrgently(req.Member.Copy", "r.Writing()\nr.Store.Write(req.Member.Copy"},
+		{"internal/loglets/quorum/replica.go", "r.witness.Wake()\n		r.Store.WriteUrgently(req.Member.Copy", "r.witness.Wake()\nr.Store.Write(req.Member.Copy"},
 	}},
 	{"full-disks-get-one-segment-after-another", "", []edit{
 		{"internal/control/controller/assess.go", "request == nil && s.noRoom()", "false"},

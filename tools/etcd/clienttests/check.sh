@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs etcd's integration tests of its Go client, unchanged, against the config database.
 # Its arguments go to 'go test'. The tests run in a copy of their module whose clusters
-# are ours. Those that the last section of docs/configdb.md lists are skipped, unless SKIP is set to another pattern.
+# are ours. Those that README.md lists are skipped, unless SKIP is set to another pattern.
 set -euo pipefail
 cd "$(dirname "$0")"
 root=$(cd ../../.. && pwd)
@@ -28,5 +28,5 @@ until [ -f "$work/cluster/cluster.json" ]; do
 	sleep 0.1
 done
 export SWITCHYARD_ENDPOINTS=127.0.0.1:$port
-listed=$(sed -n "/^## etcd's own tests/,\$p" "$root/docs/configdb.md" | grep -oE '`(Test|Example)[A-Za-z0-9_]+`' | tr -d '`' | paste -sd '|' -)
+listed=$(grep -oE '`(Test|Example)[A-Za-z0-9_]+`' "$root/tools/etcd/clienttests/README.md" | tr -d '`' | paste -sd '|' -)
 go test -mod=mod -timeout 30m -skip "${SKIP:-^($listed)\$}" "$@" ./integration ./integration/clientv3/...

@@ -43,9 +43,12 @@ impl Identity {
     /// second attempt is expired, and nobody can tell whether the first one landed. So the writer renews its epoch
     /// first, while nothing is unresolved. A wrong clock here can cause that error again, but never a wrong answer.
     pub fn aged(&self) -> bool {
-        self.renew_after.zip(self.last_use).is_some_and(|(limit, (monotonic, wall))| {
-            monotonic.elapsed().max(wall.elapsed().unwrap_or_default()) > limit
-        })
+        self.renew_after.zip(self.idle()).is_some_and(|(limit, idle)| idle > limit)
+    }
+
+    /// The time since the writer's last use.
+    pub fn idle(&self) -> Option<Duration> {
+        self.last_use.map(|(monotonic, wall)| monotonic.elapsed().max(wall.elapsed().unwrap_or_default()))
     }
 
     /// Whether a loss may have been accepted since the log last knew the writer, which should then ask first.

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Batch, Error, MAX_BATCH_ENTRIES, WriterOptions,
     api::{self, error::Code},
-    batch::Conditions,
+    batch::{Conditions, TAG_BYTES},
     terms::NO_GENERATION,
 };
 
@@ -39,6 +39,9 @@ const ENTRY_OVERHEAD: usize = 4;
 /// What a batch takes in memory beside its entries.
 const BATCH_OVERHEAD: usize = 320;
 
+/// Added to `entries_each`, it makes a node refuse a batch whose tags it would drop.
+const HAS_TAGS: u32 = 1 << 30;
+
 /// The batches of one `Writer`. It holds their first failure.
 pub(super) type Pipeline = Arc<OnceLock<Error>>;
 
@@ -50,6 +53,8 @@ pub(super) struct Joined {
     filling: Vec<u8>,
     sealed: Bytes,
     entries: usize,
+    /// One for each entry, or none if all are 0.
+    tags: Vec<u64>,
     size: usize,
     /// How many entries each of its sends has, other than those with none.
     each: usize,
@@ -84,6 +89,7 @@ impl Joined {
                 conditions,
                 sealed,
                 entries: each,
+                tags: self.tags.get(offset as usize..offset as usize + each).unwrap_or_default().to_vec(),
                 size,
                 each,
                 sends,
@@ -95,6 +101,12 @@ impl Joined {
         pieces
     }
 
+    /// What its tags would gain with a send. The first tag gives every entry before it one too.
+    fn tag_bytes(&self, batch: &Batch) -> usize {
+        let tagged = !self.tags.is_empty() || batch.has_tags();
+        if tagged { (self.entries + batch.entries.len() - self.tags.len()) * TAG_BYTES } else { 0 }
+    }
+
     /// Whether a send may share this token. If a pipeline's batch finds the tail that it expects, so does a send that
     /// expects the tail which that batch leaves.
     fn can_take(&self, batch: &Batch, size: usize, independent: bool) -> bool {
@@ -102,7 +114,7 @@ impl Joined {
         self.first_sent.is_none()
             && batch.conditions == Conditions { expect_tail, ..self.conditions }
             && !(independent && expect_tail.is_some())
-            && self.size + size <= FULL_BYTES
+            && self.size + size + self.tag_bytes(batch) <= FULL_BYTES
             && self.entries + batch.entries.len() <= MAX_BATCH_ENTRIES
             // Readers are told the bounds of each send, which one number can give only if they are of one size.
             && (self.each == 0 || batch.entries.is_empty() || batch.entries.len() == self.each)
@@ -177,6 +189,11 @@ impl Queue {
         self.attempts() > 0
     }
 
+    /// Whether the current stream has been sent tags that it has not answered.
+    pub fn sent_tags(&self) -> bool {
+        self.batches.iter().take(self.sent).any(|batch| !batch.tags.is_empty())
+    }
+
     pub fn memory(&self) -> usize {
         self.bytes + self.len() * BATCH_OVERHEAD
     }
@@ -196,6 +213,13 @@ impl Queue {
             last.answer.receipt(last.entries as u64, last.sends > 0 && batch.conditions.expect_tail.is_some());
         last.sends += 1;
         batch.entries.iter().for_each(|entry| put_entry(entry, &mut last.filling));
+        let tag_bytes = last.tag_bytes(batch);
+        if tag_bytes > 0 {
+            last.tags.resize(last.entries, 0);
+            last.tags.extend(&batch.tags);
+            last.tags.resize(last.entries + count, 0);
+        }
+        let size = size + tag_bytes;
         last.entries += count;
         last.each = last.each.max(count);
         last.size += size;
@@ -259,12 +283,14 @@ impl Queue {
                 batch.foreign_term = fence < least_fence(generation);
             }
             let generation = batch.conditions.generation.or(self.generation);
+            let each = if batch.each < batch.entries { batch.each as u32 } else { 0 };
             let rest = api::Batch {
                 sequence: self.sequence.wrapping_add(self.sent as u64),
                 expect_tail: batch.conditions.expect_tail,
                 fence: batch.conditions.fence,
                 generation: batch.foreign_term.then_some(NO_GENERATION).or(generation),
-                entries_each: if batch.each < batch.entries { batch.each as u32 } else { 0 },
+                entries_each: if batch.tags.is_empty() { each } else { each + HAS_TAGS },
+                tags: batch.tags.clone(),
                 divisible: batch.divisible(),
                 ..Default::default()
             };

@@ -29,6 +29,10 @@ use crate::{
 
 /// A stream that has been idle for this long is closed, so that a client may write to any number of logs in turn.
 const MAX_IDLE: Duration = Duration::from_secs(10);
+/// A node that answers a question by itself speaks of this long before.
+const ANSWER_AGE: Duration = Duration::from_secs(1);
+/// It may do so only for a writer that has been idle for less than this.
+const MAX_ASK_IDLE: Duration = Duration::from_secs(60);
 
 /// The state of the current stream.
 #[derive(Default)]
@@ -126,7 +130,7 @@ async fn exchange(
 ) -> Result<std::convert::Infallible, End> {
     let (mut began, attempt) = (Instant::now(), requests.attempt);
     let call = append_stream(connection.channel.clone(), requests);
-    let mut responses = connection.response(retry.stretched(SILENCE), call).await?;
+    let mut responses = connection.answer(retry.stretched(SILENCE), call).await?;
     loop {
         let mut next = pin!(async { Ok(responses.message().await?) });
         // The node owes an idle stream nothing.
@@ -142,7 +146,7 @@ async fn exchange(
         }
         let response = match unasked {
             Some(response) => response?,
-            None => connection.response(retry.stretched(SILENCE), next).await?,
+            None => connection.answer(retry.stretched(SILENCE), next).await?,
         };
         let mut state = shared.lock();
         if state.attempt.number != attempt {
@@ -201,11 +205,17 @@ impl Stream for Requests {
         if attempt.number != this.attempt || attempt.closing {
             return Poll::Ready(None);
         }
-        // The batches wait for the stream's ID, and name it. A proxy that repeats the stream then lands nothing by the
-        // copy, so the queue's counts of attempts are true.
+        let least_fence = |generation| this.shared.target.terms.least_fence(identity.log_id, generation);
+        // New batches wait for the stream's ID, and name it. A proxy that repeats the stream then lands none by the
+        // copy, so a batch that counts as having had one attempt has had no other. Those that may have landed already
+        // never count so again, and so they go with the greeting.
         if let Some(head) = this.greeting.take_if(|greeting| greeting.bind) {
             this.binding = true;
-            return Poll::Ready(Some(Request { head, batches: Vec::new() }));
+            let mut request = Request { head, batches: Vec::new() };
+            if queue.unresolved() && queue.ready() {
+                queue.take(&mut request, 0, least_fence);
+            }
+            return Poll::Ready(Some(request));
         } else if let Some(stream_id) = attempt.stream_id.take() {
             (this.greeting, this.binding) = (Some(api::AppendStreamRequest { stream_id, ..Default::default() }), false);
         } else if this.binding {
@@ -233,8 +243,8 @@ impl Stream for Requests {
         if queue.must_wait(may_begin) {
             (attempt.asked, queue.covered) = (Some(Instant::now()), queue.len());
             (request.head.batches, request.head.independent) = (vec![question()], true);
+            request.head.only_asks = identity.idle().is_some_and(|idle| idle < MAX_ASK_IDLE);
         } else {
-            let least_fence = |generation| this.shared.target.terms.least_fence(identity.log_id, generation);
             queue.take(&mut request, may_begin, least_fence);
         }
         Poll::Ready(Some(request))
@@ -262,7 +272,8 @@ impl State {
             if let Some(ErrorKind::Expired { .. }) = failure {
                 return Err(End::Spent);
             }
-            identity.checked = attempt.asked.take();
+            let age = if failure.is_none() { ANSWER_AGE } else { Duration::ZERO };
+            identity.checked = attempt.asked.take().and_then(|asked| asked.checked_sub(age));
             return Ok(());
         }
         if queue.sent == 0 {
@@ -303,8 +314,13 @@ impl State {
 
     /// Notes what the end of a stream says about the batches that it has not answered.
     fn conclude(&mut self, mut end: End, roams: bool) -> End {
-        if let End::Failed(error) = &end {
+        if let End::Failed(error) = &mut end {
             match error.code() {
+                // A cluster without tags has answered all that it took. A node of 0.2.1 says only that a number is wrong.
+                Code::Invalid if !self.identity.binds && self.queue.sent_tags() => {
+                    *error = Error::too_old_for_tags();
+                    self.queue.turned_away();
+                }
                 Code::Refused if error.details().no_room_for_oldest => self.queue.refused(),
                 Code::NoSuchLog if error.details().none_reached_log => self.queue.turned_away(),
                 // A log may be deleted just after it took a batch. Any other error that comes first is a refusal.

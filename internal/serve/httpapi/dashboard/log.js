@@ -8,6 +8,7 @@ const maxHandovers = 200, maxCursors = 100;
 
 export function drawLog({ name, chain, tail, activity, samples }) {
   const open = chain.segments.at(-1), latest = samples.at(-1);
+  const ratio = Math.max(0, ...activity.nodes.map((node) => node.compression_ratio ?? 0));
   $("name").textContent = name;
   show($("protocol"), pill(open.protocol), chain.swapping_to && pill(chain.swapping_to, `swapping to ${chain.swapping_to}`));
   show($("figures"), Object.entries({
@@ -17,6 +18,7 @@ export function drawLog({ name, chain, tail, activity, samples }) {
     "Tail": count(tail),
     "Trim point": count(chain.trim_point),
     "Size": size(chain.segments.reduce((bytes, s) => bytes + s.bytes, chain.older?.bytes ?? 0)),
+    ...(chain.layout.compress === "zstd" && { "Compression": ratio > 0 ? `${ratio.toFixed(1)} to 1` : "–" }),
     "Sequencer": open.sequencer,
   }).map(([label, value]) => html("div", {}, html("dt", {}, label), html("dd", {}, value))));
   $("policy").textContent = describePolicy(chain.policy);

@@ -24,6 +24,7 @@ func SmallOptions() disk.Options {
 		SectionBytes: 1 << 10,
 		ZeroAhead:    16 << 10,
 		CacheBytes:   4 << 10,
+		TagCellBytes: 200,
 		SidecarBytes: 64 << 10,
 		SidecarAfter: 100 * time.Millisecond,
 		SpareBytes:   256 << 10,

@@ -16,6 +16,8 @@ type Network struct {
 	// Intercept, if set, is given each frame that is sent, to deliver as often
 	// and as late as it likes.
 	Intercept func(from, to string, f rpc.Frame, deliver func())
+	// Queue, if set, says how long frames wait on the path from a node: see [rpc.Endpoint.Queued].
+	Queue func(from string) time.Duration
 
 	loop      *loop.Loop
 	endpoints map[string]*rpc.Endpoint
@@ -44,6 +46,13 @@ func (n *Network) Isolate(name string) {
 type port struct {
 	*Network
 	own *rpc.Endpoint
+}
+
+func (p *port) Queued(string) time.Duration {
+	if p.Queue == nil {
+		return 0
+	}
+	return p.Queue(p.own.Name)
 }
 
 func (p *port) Send(to string, f rpc.Frame) {

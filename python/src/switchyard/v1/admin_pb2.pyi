@@ -34,6 +34,7 @@ class Layout(_message.Message):
     SEGMENT_BYTES_FIELD_NUMBER: _builtins.int
     PIN_FIELD_NUMBER: _builtins.int
     COMMIT_FIELD_NUMBER: _builtins.int
+    COMPRESS_FIELD_NUMBER: _builtins.int
     protocol: _builtins.str
     """By default quorum for a new log, and the current one in a swap."""
     replicas: _builtins.int
@@ -50,9 +51,12 @@ class Layout(_message.Message):
     afterwards it returns. False unpins the log, and without this field a swap keeps the pin.
     """
     commit: _builtins.str
-    """The commit rule of quorum and striped. With "witnessed", every commit waits for the witnesses. With "fast", a batch commits once all
-    its replicas have synced it, and witnesses are asked only if one is late. Acknowledged entries can then be lost unnoticed if a majority
-    of the replicas lose their last writes together. By default witnessed for a new log, and unchanged in a swap.
+    """The commit rule of quorum and striped. With "fast", a batch commits once four nodes or more have synced it, and witnesses are asked
+    only if one is late. With "witnessed", every commit waits for the witnesses. By default fast for a new log, and unchanged in a swap.
+    """
+    compress: _builtins.str
+    """With "zstd", batches of entries are compressed once, for the disks, the links and the readers that ask. With "none" they are not.
+    A swap keeps the setting unless it names one, and older segments stay as they are. "zstd" needs cluster version 4.
     """
     @_builtins.property
     def nodes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -68,10 +72,11 @@ class Layout(_message.Message):
         segment_bytes: _builtins.int = ...,
         pin: _builtins.bool | None = ...,
         commit: _builtins.str = ...,
+        compress: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_pin", b"_pin", "pin", b"pin"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pin", b"_pin", "commit", b"commit", "nodes", b"nodes", "pin", b"pin", "protocol", b"protocol", "replicas", b"replicas", "segment_bytes", b"segment_bytes", "stripes", b"stripes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pin", b"_pin", "commit", b"commit", "compress", b"compress", "nodes", b"nodes", "pin", b"pin", "protocol", b"protocol", "replicas", b"replicas", "segment_bytes", b"segment_bytes", "stripes", b"stripes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__pin: _TypeAlias = _typing.Literal["pin"]  # noqa: Y015
     _WhichOneofArgType__pin: _TypeAlias = _typing.Literal["_pin", b"_pin"]  # noqa: Y015
@@ -584,6 +589,7 @@ class Segment(_message.Message):
     MIRROR_FIELD_NUMBER: _builtins.int
     UNCONFIRMED_FIELD_NUMBER: _builtins.int
     PROVISIONAL_FIELD_NUMBER: _builtins.int
+    HOLDERS_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     start: _builtins.int
     end: _builtins.int
@@ -621,6 +627,10 @@ class Segment(_message.Message):
         was waiting for it, retries included. It is at least the time for which the log stood still.
         """
 
+    @_builtins.property
+    def holders(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The nodes that keep a fourth copy of an open segment's latest batches, under the fast commit rule."""
+
     def __init__(
         self,
         *,
@@ -641,10 +651,11 @@ class Segment(_message.Message):
         mirror: _builtins.str = ...,
         unconfirmed: _builtins.bool = ...,
         provisional: _builtins.bool = ...,
+        holders: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "opened", b"opened", "pause", b"pause"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "by", b"by", "bytes", b"bytes", "end", b"end", "location", b"location", "mirror", b"mirror", "moving", b"moving", "nodes", b"nodes", "number", b"number", "opened", b"opened", "pause", b"pause", "protocol", b"protocol", "provisional", b"provisional", "reason", b"reason", "sequencer", b"sequencer", "start", b"start", "unconfirmed", b"unconfirmed", "under_replicated", b"under_replicated"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "by", b"by", "bytes", b"bytes", "end", b"end", "holders", b"holders", "location", b"location", "mirror", b"mirror", "moving", b"moving", "nodes", b"nodes", "number", b"number", "opened", b"opened", "pause", b"pause", "protocol", b"protocol", "provisional", b"provisional", "reason", b"reason", "sequencer", b"sequencer", "start", b"start", "unconfirmed", b"unconfirmed", "under_replicated", b"under_replicated"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015
@@ -830,6 +841,7 @@ class NodeStatus(_message.Message):
     FSYNC_FIELD_NUMBER: _builtins.int
     DRAINED_UNTIL_FIELD_NUMBER: _builtins.int
     SEQUENCED_LOGS_FIELD_NUMBER: _builtins.int
+    WITNESS_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     endpoint: _builtins.str
     zone: _builtins.str
@@ -844,6 +856,8 @@ class NodeStatus(_message.Message):
     """Set if it embeds a member of the cluster behind the etcd protocol."""
     sequenced_logs: _builtins.int
     """How many of the logs that the caller may see have their sequencer here."""
+    witness: _builtins.bool
+    """Set if it only votes and witnesses, and takes no segments or clients."""
     @_builtins.property
     def fsync(self) -> _duration_pb2.Duration:
         """The median of the last few fsyncs by which it judges its disk."""
@@ -867,10 +881,11 @@ class NodeStatus(_message.Message):
         fsync: _duration_pb2.Duration | None = ...,
         drained_until: _timestamp_pb2.Timestamp | None = ...,
         sequenced_logs: _builtins.int = ...,
+        witness: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["drained_until", b"drained_until", "fsync", b"fsync"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["drained_until", b"drained_until", "endpoint", b"endpoint", "etcd_member", b"etcd_member", "free_bytes", b"free_bytes", "fsync", b"fsync", "metadata_member", b"metadata_member", "name", b"name", "sequenced_logs", b"sequenced_logs", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "zone", b"zone"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["drained_until", b"drained_until", "endpoint", b"endpoint", "etcd_member", b"etcd_member", "free_bytes", b"free_bytes", "fsync", b"fsync", "metadata_member", b"metadata_member", "name", b"name", "sequenced_logs", b"sequenced_logs", "state", b"state", "used_bytes", b"used_bytes", "version", b"version", "witness", b"witness", "zone", b"zone"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -881,14 +896,9 @@ class ConfirmUpgradeRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     CONFIRMED_FIELD_NUMBER: _builtins.int
-    KEEP_FAST_FIELD_NUMBER: _builtins.int
     ATTEMPT_FIELD_NUMBER: _builtins.int
     confirmed: _builtins.bool
     """It gives the caller's word that no node will have to go back. See Error.UNCONFIRMED."""
-    @_builtins.property
-    def keep_fast(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """The logs that are to keep the fast commit rule. Before the version rises, all others are swapped to the default."""
-
     @_builtins.property
     def attempt(self) -> _log_pb2.Attempt:
         """Without it, a copy of a request that was refused may be carried out once every node is ready."""
@@ -897,12 +907,11 @@ class ConfirmUpgradeRequest(_message.Message):
         self,
         *,
         confirmed: _builtins.bool = ...,
-        keep_fast: _abc.Iterable[_builtins.str] | None = ...,
         attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "keep_fast", b"keep_fast"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -959,16 +968,20 @@ class VouchNodeResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RUN_FIELD_NUMBER: _builtins.int
+    MOVED_FIELD_NUMBER: _builtins.int
     run: _builtins.int
     """If the request only asked, the node's present run."""
+    moved: _builtins.bool
+    """If the request only asked, whether the node has a new address. To vouch for it is then also to say that its old machine is off."""
     def __init__(
         self,
         *,
         run: _builtins.int = ...,
+        moved: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["run", b"run"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["moved", b"moved", "run", b"run"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

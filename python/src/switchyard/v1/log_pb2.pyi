@@ -84,6 +84,7 @@ class Batch(_message.Message):
     GENERATION_FIELD_NUMBER: _builtins.int
     ENTRIES_EACH_FIELD_NUMBER: _builtins.int
     DIVISIBLE_FIELD_NUMBER: _builtins.int
+    TAGS_FIELD_NUMBER: _builtins.int
     sequence: _builtins.int
     """Counts the writer's batches from 0. Only the next one is accepted; an earlier
     one gets its original answer. A failed condition uses its number up, and a
@@ -111,6 +112,13 @@ class Batch(_message.Message):
     def entries(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
         """Up to 1 MiB in all, and up to 8,192 of them. There may be none, to raise the fence."""
 
+    @_builtins.property
+    def tags(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """One for each entry, or none if all are 0. Readers can ask for the entries of some tags. They need cluster version 4.
+        A batch that has them must add 2^30 to entries_each, so that a node too old to keep them refuses the batch.
+        Each tag beyond the first 4,096 counts eight bytes towards the 1 MiB.
+        """
+
     def __init__(
         self,
         *,
@@ -121,10 +129,11 @@ class Batch(_message.Message):
         generation: _builtins.int | None = ...,
         entries_each: _builtins.int = ...,
         divisible: _builtins.bool = ...,
+        tags: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "expect_tail", b"expect_tail", "generation", b"generation"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "divisible", b"divisible", "entries", b"entries", "entries_each", b"entries_each", "expect_tail", b"expect_tail", "fence", b"fence", "generation", b"generation", "sequence", b"sequence"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail", "_generation", b"_generation", "divisible", b"divisible", "entries", b"entries", "entries_each", b"entries_each", "expect_tail", b"expect_tail", "fence", b"fence", "generation", b"generation", "sequence", b"sequence", "tags", b"tags"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__expect_tail: _TypeAlias = _typing.Literal["expect_tail"]  # noqa: Y015
     _WhichOneofArgType__expect_tail: _TypeAlias = _typing.Literal["_expect_tail", b"_expect_tail"]  # noqa: Y015
@@ -216,6 +225,7 @@ class AppendStreamRequest(_message.Message):
     INDEPENDENT_FIELD_NUMBER: _builtins.int
     BIND_FIELD_NUMBER: _builtins.int
     STREAM_ID_FIELD_NUMBER: _builtins.int
+    ONLY_ASKS_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     """The log and the writer are read from the first request only."""
     settled: _builtins.int
@@ -236,8 +246,14 @@ class AppendStreamRequest(_message.Message):
     """A proxy may repeat a stream, and what a node says of one copy does not hold for another. So if TailResponse has binds_streams,
     send a first request with bind and no batches, wait for the response that has a stream_id, and give that in the next request.
     A copy of the stream has another ID, and ends there with UNKNOWN. So each batch that is sent is then a single attempt.
+    Batches that may have landed already need not wait, and can go in the request that has bind.
     """
     stream_id: _builtins.int
+    only_asks: _builtins.bool
+    """The request's one batch has the highest sequence number, and only asks whether an accepted loss has made the log forget
+    the writer. A busy node then need not ask the sequencer: an outcome without an error says that none had, a second before.
+    Set it only if the writer has appended, or taken its epoch, within the last minute.
+    """
     @_builtins.property
     def writer(self) -> Global___Writer: ...
     @_builtins.property
@@ -257,10 +273,11 @@ class AppendStreamRequest(_message.Message):
         independent: _builtins.bool = ...,
         bind: _builtins.bool = ...,
         stream_id: _builtins.int = ...,
+        only_asks: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["writer", b"writer"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "bind", b"bind", "independent", b"independent", "log", b"log", "pipeline_start", b"pipeline_start", "settled", b"settled", "stream_id", b"stream_id", "writer", b"writer"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batches", b"batches", "bind", b"bind", "independent", b"independent", "log", b"log", "only_asks", b"only_asks", "pipeline_start", b"pipeline_start", "settled", b"settled", "stream_id", b"stream_id", "writer", b"writer"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -294,7 +311,7 @@ class AppendStreamResponse(_message.Message):
     @_builtins.property
     def outcomes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Outcome]:
         """The answers to the oldest unanswered batches. While any is unanswered, a
-        response comes at least once a second, empty if need be.
+        response comes at least once a second, empty if need be, and at once after a request without batches.
         """
 
     @_builtins.property
@@ -327,6 +344,7 @@ class Routing(_message.Message):
 
     ENDPOINTS_FIELD_NUMBER: _builtins.int
     LEAVE_FIELD_NUMBER: _builtins.int
+    USE_SPARE_FIELD_NUMBER: _builtins.int
     leave: _builtins.bool
     """This node cannot reach the log, and the endpoints are those that might. It still
     holds what it was sent, since it may be they that are dead. So leave only for a
@@ -334,6 +352,10 @@ class Routing(_message.Message):
     or for one of these endpoints that WatchNode says is in touch.
     It is repeated in each empty response for as long as it holds. A node whose
     link holds up the log's appends also says it about once a second in other responses.
+    """
+    use_spare: _builtins.bool
+    """This node is busy as a sequencer, and the others have room. A light client that has a spare does
+    it a favour by asking that, and moving there if it is serving. The client may just as well stay.
     """
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -344,10 +366,11 @@ class Routing(_message.Message):
         *,
         endpoints: _abc.Iterable[_builtins.str] | None = ...,
         leave: _builtins.bool = ...,
+        use_spare: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "leave", b"leave"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endpoints", b"endpoints", "leave", b"leave", "use_spare", b"use_spare"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -481,6 +504,9 @@ class ReadRequest(_message.Message):
     STRIPE_FIELD_NUMBER: _builtins.int
     SHARE_FIELD_NUMBER: _builtins.int
     AFTER_SEGMENT_ID_FIELD_NUMBER: _builtins.int
+    TAGS_FIELD_NUMBER: _builtins.int
+    KNOWS_TAGS_FIELD_NUMBER: _builtins.int
+    ACCEPTS_ZSTD_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     to: _builtins.int
     """The stream ends before this position, or at the tail if that comes first."""
@@ -500,6 +526,12 @@ class ReadRequest(_message.Message):
     """To resume a read, the segment_id that came with the entry before `from`. The read fails with FORKED
     unless this log has that very entry. Zero checks nothing, and only asks for segment_id in the responses.
     """
+    knows_tags: _builtins.bool
+    """The reader is given tags in any case. Without this it may be an older build's copier, which would drop them. So if it has
+    after_segment_id, and its principal has a copier's cursor on the log, the read fails with INVALID at the first entry that has one.
+    """
+    accepts_zstd: _builtins.bool
+    """The reader understands ReadResponse.pieces, and so can be sent entries that are compressed."""
     @_builtins.property
     def since(self) -> _timestamp_pb2.Timestamp:
         """Start at the first entry whose time is this or later, or at the trim point if that
@@ -510,6 +542,13 @@ class ReadRequest(_message.Message):
     @_builtins.property
     def share(self) -> Global___Share:
         """With stripe, the only batches of the range that are wanted."""
+
+    @_builtins.property
+    def tags(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """Send only the entries that have one of these tags, of which there may be 4,096. An entry without a tag has 0. Limit then counts
+        those entries, and last can only be 0. A node too old to filter shows itself by a response without `next`.
+        A follower of a heavy log is advised to use stripes, whose requests name the same tags. A share then covers only its own batches.
+        """
 
     def __init__(
         self,
@@ -524,10 +563,13 @@ class ReadRequest(_message.Message):
         stripe: _builtins.bool = ...,
         share: Global___Share | None = ...,
         after_segment_id: _builtins.int | None = ...,
+        tags: _abc.Iterable[_builtins.int] | None = ...,
+        knows_tags: _builtins.bool = ...,
+        accepts_zstd: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id", "_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "after_segment_id", b"after_segment_id", "from", b"from", "last", b"last", "limit", b"limit", "share", b"share", "since", b"since", "to", b"to"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id", "_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "after_segment_id", b"after_segment_id", "follow", b"follow", "from", b"from", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "share", b"share", "since", b"since", "stripe", b"stripe", "to", b"to"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id", "_from", b"_from", "_last", b"_last", "_limit", b"_limit", "_to", b"_to", "accepts_zstd", b"accepts_zstd", "after_segment_id", b"after_segment_id", "follow", b"follow", "from", b"from", "knows_tags", b"knows_tags", "last", b"last", "limit", b"limit", "log", b"log", "log_id", b"log_id", "share", b"share", "since", b"since", "stripe", b"stripe", "tags", b"tags", "to", b"to"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__after_segment_id: _TypeAlias = _typing.Literal["after_segment_id"]  # noqa: Y015
     _WhichOneofArgType__after_segment_id: _TypeAlias = _typing.Literal["_after_segment_id", b"_after_segment_id"]  # noqa: Y015
@@ -565,6 +607,10 @@ class ReadResponse(_message.Message):
     NEXT_SLOT_FIELD_NUMBER: _builtins.int
     SEGMENT_ID_FIELD_NUMBER: _builtins.int
     ROUTING_FIELD_NUMBER: _builtins.int
+    TAGS_FIELD_NUMBER: _builtins.int
+    NEXT_FIELD_NUMBER: _builtins.int
+    POSITIONS_FIELD_NUMBER: _builtins.int
+    PIECES_FIELD_NUMBER: _builtins.int
     position: _builtins.int
     """The position of the first entry here, or of the next one to come."""
     log_id: _builtins.int
@@ -580,6 +626,11 @@ class ReadResponse(_message.Message):
     """The ID of the segment that has these entries, if the request had after_segment_id. An empty
     response may have that of the entry before its position. A position and this ID name one entry for
     ever, even if a restore gives the position out again.
+    """
+    next: _builtins.int
+    """In every response of a read that names tags. The response has all the wanted entries from `position` to before `next`, and
+    the following one begins there. It may have none: such responses come as the log grows, so the reader always knows how far it
+    has got. If next is above position, segment_id is that of the entry before next. To resume, give those two.
     """
     @_builtins.property
     def entries(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
@@ -599,6 +650,20 @@ class ReadResponse(_message.Message):
     def routing(self) -> Global___Routing:
         """Sent when it changes. A read that does not follow has it only while it is kept waiting."""
 
+    @_builtins.property
+    def tags(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """One for each entry, or none if all are 0."""
+
+    @_builtins.property
+    def positions(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """In such a read, the position of each entry. The spans describe just these entries."""
+
+    @_builtins.property
+    def pieces(self) -> _containers.RepeatedCompositeFieldContainer[Global___Piece]:
+        """If the request had accepts_zstd, a response may have these in the place of `entries`. Its entries are then those of the pieces,
+        in order, and all its other fields mean what they would. The plain sizes of its pieces add up to no more than a message may have.
+        """
+
     def __init__(
         self,
         *,
@@ -611,16 +676,55 @@ class ReadResponse(_message.Message):
         next_slot: _builtins.int = ...,
         segment_id: _builtins.int = ...,
         routing: Global___Routing | None = ...,
+        tags: _abc.Iterable[_builtins.int] | None = ...,
+        next: _builtins.int | None = ...,
+        positions: _abc.Iterable[_builtins.int] | None = ...,
+        pieces: _abc.Iterable[Global___Piece] | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "routing", b"routing", "stripes", b"stripes"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "_next", b"_next", "end", b"end", "next", b"next", "routing", b"routing", "stripes", b"stripes"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "end", b"end", "entries", b"entries", "log_id", b"log_id", "next_slot", b"next_slot", "position", b"position", "routing", b"routing", "segment_id", b"segment_id", "spans", b"spans", "stripes", b"stripes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_end", b"_end", "_next", b"_next", "end", b"end", "entries", b"entries", "log_id", b"log_id", "next", b"next", "next_slot", b"next_slot", "pieces", b"pieces", "position", b"position", "positions", b"positions", "routing", b"routing", "segment_id", b"segment_id", "spans", b"spans", "stripes", b"stripes", "tags", b"tags"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__end: _TypeAlias = _typing.Literal["end"]  # noqa: Y015
     _WhichOneofArgType__end: _TypeAlias = _typing.Literal["_end", b"_end"]  # noqa: Y015
+    _WhichOneofReturnType__next: _TypeAlias = _typing.Literal["next"]  # noqa: Y015
+    _WhichOneofArgType__next: _TypeAlias = _typing.Literal["_next", b"_next"]  # noqa: Y015
+    @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__end) -> _WhichOneofReturnType__end | None: ...
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__next) -> _WhichOneofReturnType__next | None: ...
 
 Global___ReadResponse: _TypeAlias = ReadResponse  # noqa: Y015
+
+@_typing.final
+class Piece(_message.Message):
+    """A Piece is consecutive entries of a response. It has either `entries` or `zstd`."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ENTRIES_FIELD_NUMBER: _builtins.int
+    ZSTD_FIELD_NUMBER: _builtins.int
+    PLAIN_SIZE_FIELD_NUMBER: _builtins.int
+    zstd: _builtins.bytes
+    """One zstd frame, with a checksum and no dictionary. It holds an encoded Piece that has only `entries`."""
+    plain_size: _builtins.int
+    """The size of that encoding. A frame that has any other is damaged, and a reader need never take more memory for it."""
+    @_builtins.property
+    def entries(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]: ...
+    def __init__(
+        self,
+        *,
+        entries: _abc.Iterable[_builtins.bytes] | None = ...,
+        zstd: _builtins.bytes = ...,
+        plain_size: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["entries", b"entries", "plain_size", b"plain_size", "zstd", b"zstd"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Piece: _TypeAlias = Piece  # noqa: Y015
 
 @_typing.final
 class Stripes(_message.Message):
@@ -787,6 +891,8 @@ class TailResponse(_message.Message):
     IGNORED_IDS_FIELD_NUMBER: _builtins.int
     COPY_FIELD_NUMBER: _builtins.int
     BINDS_STREAMS_FIELD_NUMBER: _builtins.int
+    COMPRESSION_RATIO_FIELD_NUMBER: _builtins.int
+    COMPRESSED_FIELD_NUMBER: _builtins.int
     tail: _builtins.int
     trim_point: _builtins.int
     """The first readable position, as far as this node has heard."""
@@ -807,6 +913,12 @@ class TailResponse(_message.Message):
     """The end of the last gap that an accepted loss has left, as far as this node has heard."""
     binds_streams: _builtins.bool
     """Every node answers AppendStreamRequest.bind. It is set from cluster version 4 on."""
+    compression_ratio: _builtins.float
+    """The plain size of about the last 256 MiB of a compressed log, over its stored size. It is zero
+    if the log is not compressed, or has had no entries since its sequencer moved or restarted.
+    """
+    compressed: _builtins.bool
+    """The log's layout has compression."""
     @_builtins.property
     def ancestor_ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The clusters that this one was restored from, directly or not. An empty ID stands for any that are not known."""
@@ -835,10 +947,12 @@ class TailResponse(_message.Message):
         ignored_ids: _abc.Iterable[_builtins.str] | None = ...,
         copy: Global___CopyState | None = ...,
         binds_streams: _builtins.bool = ...,
+        compression_ratio: _builtins.float = ...,
+        compressed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["copy", b"copy"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "binds_streams", b"binds_streams", "cluster_id", b"cluster_id", "copy", b"copy", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "ignored_ids", b"ignored_ids", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "binds_streams", b"binds_streams", "cluster_id", b"cluster_id", "compressed", b"compressed", "compression_ratio", b"compression_ratio", "copy", b"copy", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "ignored_ids", b"ignored_ids", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -856,6 +970,7 @@ class Source(_message.Message):
     START_FIELD_NUMBER: _builtins.int
     FOLLOWS_FIELD_NUMBER: _builtins.int
     ENDPOINTS_FIELD_NUMBER: _builtins.int
+    COMPRESSED_FIELD_NUMBER: _builtins.int
     cluster_id: _builtins.str
     log: _builtins.str
     log_id: _builtins.int
@@ -863,6 +978,8 @@ class Source(_message.Message):
     """The copy's first position, which was the source's trim point."""
     follows: _builtins.bool
     """The copy was made to follow its source, so no copier promotes it."""
+    compressed: _builtins.bool
+    """The source is compressed. So is the copy, if its layout does not say and its cluster is at version 4. This field is not kept."""
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """Up to 8 endpoints of the source's cluster, at which 'switchyard log promote' stops it. They are kept from cluster version 4."""
@@ -876,10 +993,11 @@ class Source(_message.Message):
         start: _builtins.int = ...,
         follows: _builtins.bool = ...,
         endpoints: _abc.Iterable[_builtins.str] | None = ...,
+        compressed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "endpoints", b"endpoints", "follows", b"follows", "log", b"log", "log_id", b"log_id", "start", b"start"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "compressed", b"compressed", "endpoints", b"endpoints", "follows", b"follows", "log", b"log", "log_id", b"log_id", "start", b"start"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1010,6 +1128,7 @@ class Run(_message.Message):
     BATCH_SIZE_FIELD_NUMBER: _builtins.int
     SEGMENT_ID_FIELD_NUMBER: _builtins.int
     AFTER_SEGMENT_ID_FIELD_NUMBER: _builtins.int
+    TAGS_FIELD_NUMBER: _builtins.int
     entries: _builtins.bytes
     """The encoding of a Batch that has only entries, within the same limits."""
     position: _builtins.int
@@ -1025,6 +1144,10 @@ class Run(_message.Message):
     written only at the standby's tail, and only if the standby's last entry is from that segment.
     """
     after_segment_id: _builtins.int
+    @_builtins.property
+    def tags(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """As in Batch. A run that has them must add 2^30 to batch_size."""
+
     def __init__(
         self,
         *,
@@ -1037,10 +1160,11 @@ class Run(_message.Message):
         batch_size: _builtins.int = ...,
         segment_id: _builtins.int = ...,
         after_segment_id: _builtins.int = ...,
+        tags: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_segment_id", b"after_segment_id", "batch_size", b"batch_size", "batch_start", b"batch_start", "entries", b"entries", "fence", b"fence", "generation", b"generation", "position", b"position", "segment_id", b"segment_id", "time", b"time"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_segment_id", b"after_segment_id", "batch_size", b"batch_size", "batch_start", b"batch_start", "entries", b"entries", "fence", b"fence", "generation", b"generation", "position", b"position", "segment_id", b"segment_id", "tags", b"tags", "time", b"time"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1285,22 +1409,26 @@ class GetRevisionResponse(_message.Message):
     REVISION_FIELD_NUMBER: _builtins.int
     CLUSTER_ID_FIELD_NUMBER: _builtins.int
     PRINCIPAL_FIELD_NUMBER: _builtins.int
+    CLUSTER_VERSION_FIELD_NUMBER: _builtins.int
     revision: _builtins.int
     """The metadata store's revision. Give it to a change, and to each retry of that, so that an attempt which arrives late does nothing."""
     cluster_id: _builtins.str
     """As in TailResponse. It is empty from a node that is too old to hold a standby."""
     principal: _builtins.str
     """Who the caller is, if the cluster has access control."""
+    cluster_version: _builtins.int
+    """As in IdentifyResponse. It is zero from a node of release 0.2.1 or before, which would ignore Layout.compress."""
     def __init__(
         self,
         *,
         revision: _builtins.int = ...,
         cluster_id: _builtins.str = ...,
         principal: _builtins.str = ...,
+        cluster_version: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "principal", b"principal", "revision", b"revision"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "cluster_version", b"cluster_version", "principal", b"principal", "revision", b"revision"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -140,7 +140,7 @@ class LogServicer:
         raise NotImplementedError('Method not implemented!')
 
     def Read(self, request, context):
-        """Read streams entries in order, without gaps.
+        """Read streams entries in order, without gaps, or all those that have some tags.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

@@ -53,7 +53,7 @@ class LogStub:
     The call ends when the client closes its side.
     """
     Read: _grpc.UnaryStreamMultiCallable[_log_pb2.ReadRequest, _log_pb2.ReadResponse]
-    """Read streams entries in order, without gaps."""
+    """Read streams entries in order, without gaps, or all those that have some tags."""
     Tail: _grpc.UnaryUnaryMultiCallable[_log_pb2.TailRequest, _log_pb2.TailResponse]
     """Tail covers every append that was acknowledged before the call began."""
     Identify: _grpc.UnaryUnaryMultiCallable[_log_pb2.IdentifyRequest, _log_pb2.IdentifyResponse]
@@ -107,7 +107,7 @@ class LogAsyncStub(LogStub):
     The call ends when the client closes its side.
     """
     Read: _aio.UnaryStreamMultiCallable[_log_pb2.ReadRequest, _log_pb2.ReadResponse]  # type: ignore[assignment]
-    """Read streams entries in order, without gaps."""
+    """Read streams entries in order, without gaps, or all those that have some tags."""
     Tail: _aio.UnaryUnaryMultiCallable[_log_pb2.TailRequest, _log_pb2.TailResponse]  # type: ignore[assignment]
     """Tail covers every append that was acknowledged before the call began."""
     Identify: _aio.UnaryUnaryMultiCallable[_log_pb2.IdentifyRequest, _log_pb2.IdentifyResponse]  # type: ignore[assignment]
@@ -182,7 +182,7 @@ class LogServicer(metaclass=_abc_1.ABCMeta):
         request: _log_pb2.ReadRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_abc.Iterator[_log_pb2.ReadResponse], _abc.AsyncIterator[_log_pb2.ReadResponse]]:
-        """Read streams entries in order, without gaps."""
+        """Read streams entries in order, without gaps, or all those that have some tags."""
 
     @_abc_1.abstractmethod
     def Tail(

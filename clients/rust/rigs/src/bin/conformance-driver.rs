@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use switchyard_client::{Batch, Client, Entry, Log, Read, Reader, Receipt, Result, Writer, WriterOptions};
+use switchyard_client::{Batch, Client, Entry, Log, Read, Reader, Receipt, Result, Step, Writer, WriterOptions};
 
 struct Arguments<'a>(HashMap<&'a str, &'a str>);
 
@@ -19,9 +19,13 @@ impl Arguments<'_> {
         self.number(name).into_iter().fold(value, option)
     }
 
+    fn tags(&self) -> Option<Vec<u64>> {
+        self.0.get("tags").map(|tags| tags.split(',').map(|tag| tag.parse().expect("a number")).collect())
+    }
+
     fn batch(&self) -> Batch {
         let batch = Batch::new(self.0["entries"].split_terminator(',').map(String::from));
-        let batch = self.with("expect_tail", batch, Batch::expect_tail);
+        let batch = self.with("expect_tail", batch, Batch::expect_tail).tags(self.tags().unwrap_or_default());
         match (self.number("fence"), self.number("generation")) {
             (None, None) => batch,
             (fence, generation) => batch.fence(fence.unwrap_or(0), generation.unwrap_or(0)),
@@ -33,6 +37,7 @@ impl Arguments<'_> {
         let read = self.with("to", read, Read::to);
         let read = self.with("limit", read, Read::limit);
         let read = self.with("after_segment", read, Read::after_segment);
+        let read = self.tags().into_iter().fold(read, Read::tags);
         self.with("follow", read, |read, _| read.follow())
     }
 }
@@ -104,8 +109,19 @@ impl Driver {
             }
             "next" => self.next(args.0.contains_key("impatient")).await.transpose()?.map_or("end".into(), |e| {
                 let (data, start, end) = (String::from_utf8_lossy(&e.data), e.batch.start, e.batch.end);
-                format!("ok {} {data} {} {} {start} {end} {}", e.position, e.fence, e.generation, e.segment_id)
+                format!(
+                    "ok {} {data} {} {} {start} {end} {} {}",
+                    e.position, e.fence, e.generation, e.segment_id, e.tag
+                )
             }),
+            "progress" => loop {
+                match self.reader.step().await.transpose()? {
+                    Some(Step::Progress(p)) if Some(p.next) < args.number("to") => {}
+                    Some(Step::Progress(p)) => break format!("ok {} {}", p.next, p.segment_id),
+                    Some(Step::Entry(_)) => break "ok entry".into(),
+                    None => break "end".into(),
+                }
+            },
             _ => panic!("there is no command {verb}"),
         })
     }

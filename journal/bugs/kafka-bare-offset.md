@@ -1,0 +1,15 @@
+# A Kafka consumer with a bare offset goes on in another history, or in a later log of the name
+
+Found by reading, a wrong answer. **Partly fixed.**
+
+- **How it showed.** A consumer read offset 0 and reconnected. The log had been deleted and made again, and the consumer got its offset 1 with no error. After a restore from older disks, one without leader epochs did the same, and could commit that offset.
+- **Cause.** The leader epoch only counted restores, so all logs had the same, as did two restores from the same disks. The gateway gave no topic IDs. A group's member outlived a restore.
+- **Fix.** [A topic's ID has the log's ID, and the epoch has a hash of the log's and the cluster's](../../internal/kafka/identity.go). Two epochs are the same by chance once in 2²⁴. A restore ends each group's membership, so the member's commits fail, and it resumes from a committed offset, which is checked.
+  In a log that was made again, Java's consumer got `LogTruncationException` three times of three, or with a reset policy began at offset 0. franz-go gets `UNKNOWN_TOPIC_ID`.
+- **What is left.** A fetch on a new connection that has an offset and nothing else looks like a new consumer's. That is every fetch of a client without epochs, such as librdkafka before 2.1, and the first after `seek` to a number in any client.
+  Such a consumer can also commit its offset, outside a group's membership or in a later log of the name. A native read from a position without a segment ID is not checked either.
+- **Apache Kafka** does the same: such a consumer is told of an unclean election, or of a topic that was made again, only if its offset is out of range.
+- **Rejected.** To refuse bare offsets on a restored log: nothing says whether a restore has forked, so kcat could never reconnect there, and programs that store their own offsets could never start.
+  Offsets that are never used twice: an offset would no longer be a position, and a restore would void all those that programs have stored. Topic IDs in the metadata alone: franz-go then skips its check of the epoch, and relies on a fetch by ID.
+- **Cost.** Listing all topics asks for each log's ID. A later log's epoch may be lower, and a client with epochs but no topic IDs may then wait until it is restarted. So may any after a second restore from the same disks.
+- **Tests.** `TestAConsumerDoesNotGoOnInALaterLogOfTheName` and `TestAGroup`, in `internal/kafka`. `TestAConsumerWithABareOffsetIsToldOfALaterLog` is marked.
