@@ -21,13 +21,15 @@ const (
 	V2 Version = 2
 	// V3 covers every format and message that was added after 0.2.0, up to 0.2.1.
 	V3 Version = 3
-	// V4 covers every format and message that was added after 0.2.1.
+	// V4 covers every format and message that was added after 0.2.1, up to 94f429be.
 	V4 Version = 4
+	// V5 covers every format and message that was added after 94f429be.
+	V5 Version = 5
 
 	// Oldest is the lowest version at which this build serves. It still reads all that was stored at lower ones.
 	Oldest = V3
 	// Newest is the highest version that this build supports. New and restored clusters start at it.
-	Newest = V4
+	Newest = V5
 )
 
 // ErrTooOld refuses a cluster that is below [Oldest].
