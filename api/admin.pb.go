@@ -45,7 +45,7 @@ type Layout struct {
 	// only if one is late. With "witnessed", every commit waits for the witnesses. By default fast for a new log, and unchanged in a swap.
 	Commit string `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
 	// With "zstd", batches of entries are compressed once, for the disks, the links and the readers that ask. With "none" they are not.
-	// A swap keeps the setting unless it names one, and older segments stay as they are. "zstd" needs cluster version 4.
+	// A swap keeps the setting unless it names one, and older segments stay as they are. "zstd" needs cluster version 5.
 	Compress      string `protobuf:"bytes,8,opt,name=compress,proto3" json:"compress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

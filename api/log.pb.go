@@ -272,7 +272,7 @@ type Batch struct {
 	// With entries_each: no other attempt at this batch may have landed, so the client could still send its callers'
 	// batches apart. It is then refused if it would cross a quota of bytes stored. See Error.at_stored_quota.
 	Divisible bool `protobuf:"varint,7,opt,name=divisible,proto3" json:"divisible,omitempty"`
-	// One for each entry, or none if all are 0. Readers can ask for the entries of some tags. They need cluster version 4.
+	// One for each entry, or none if all are 0. Readers can ask for the entries of some tags. They need cluster version 5.
 	// A batch that has them must add 2^30 to entries_each, so that a node too old to keep them refuses the batch.
 	// Each tag beyond the first 4,096 counts eight bytes towards the 1 MiB.
 	Tags          []uint64 `protobuf:"fixed64,8,rep,packed,name=tags,proto3" json:"tags,omitempty"`
@@ -1884,7 +1884,7 @@ type Source struct {
 	Follows bool `protobuf:"varint,5,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Up to 8 endpoints of the source's cluster, at which 'switchyard log promote' stops it. They are kept from cluster version 4.
 	Endpoints []string `protobuf:"bytes,6,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	// The source is compressed. So is the copy, if its layout does not say and its cluster is at version 4. This field is not kept.
+	// The source is compressed. So is the copy, if its layout does not say and its cluster is at version 5. This field is not kept.
 	Compressed    bool `protobuf:"varint,7,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -20,5 +20,5 @@ func TagBytes(tags int) int { return 8 * max(tags-freeTags, 0) }
 
 // TooOldForTags is the error of a cluster, or of a node, that has no tags.
 func TooOldForTags() *Error {
-	return Errorf(Error_INVALID, "tags need cluster version 4: upgrade every node, and run 'switchyard upgrade confirm'")
+	return Errorf(Error_INVALID, "tags need cluster version 5: upgrade every node, and run 'switchyard upgrade confirm'")
 }

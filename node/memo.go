@@ -30,7 +30,7 @@ func (r *incarnation) beginMemo(recorded vouch.Record) memo.Recalled {
 	self, last := r.dataDir.get(), recorded.Last()
 	start := memo.Start{Key: memo.Key(self.Cluster, self.Node, r.config.Advertise, self.Disk, self.Ticket), Incarnation: r.engine.Incarnation}
 	// A build of an earlier cluster version may have run on a copy of the disk without having its start saved.
-	if self.ClusterVersion >= version.V4 {
+	if self.ClusterVersion >= version.V5 {
 		start.Last, start.Count = last.Incarnation, last.Count
 	}
 	return r.dataDir.memo.Begin(start)

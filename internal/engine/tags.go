@@ -7,7 +7,7 @@ import (
 )
 
 // HasTags reports whether this node knows that every node can keep tags.
-func (e *Engine) HasTags() bool { return e.Store.ClusterVersion() >= version.V4 }
+func (e *Engine) HasTags() bool { return e.Store.ClusterVersion() >= version.V5 }
 
 // RequireTags fails unless every node can keep tags. The upgrade may just have been confirmed, so it asks the store before it refuses.
 func (e *Engine) RequireTags(t *loop.Task) error {

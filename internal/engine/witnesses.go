@@ -88,8 +88,8 @@ func (e *Engine) ExposedCopies() (own []loglet.Member) {
 // checkRole fails unless this node may take the role that its settings give it, given its record.
 func (e *Engine) checkRole(n metastore.Node) error {
 	switch witness := e.config.Self.Witness; {
-	case witness && e.Store.ClusterVersion() < version.V4 && len(e.Store.Nodes()) > 0: // The first to join sets the version.
-		return fmt.Errorf("a witness needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", version.V4)
+	case witness && e.Store.ClusterVersion() < version.V5 && len(e.Store.Nodes()) > 0: // The first to join sets the version.
+		return fmt.Errorf("a witness needs cluster version %d: upgrade every node, and run 'switchyard upgrade confirm'", version.V5)
 	case n.Name == "" || n.Witness == witness:
 		return nil
 	}

@@ -17,7 +17,7 @@ import (
 func (c *cluster) confirmUpgrade(t *testing.T) {
 	t.Helper()
 	c.awaitAllHealthy(t)
-	require.EqualValues(t, version.Oldest, must(c.client.Status(bounded(t)))(t).ClusterVersion)
+	require.Less(t, must(c.client.Status(bounded(t)))(t).ClusterVersion, uint32(version.Newest))
 	require.EqualValues(t, version.Newest, c.command(t).json("upgrade", "confirm", "--yes")["cluster_version"])
 }
 

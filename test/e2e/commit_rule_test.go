@@ -15,12 +15,12 @@ import (
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
-// Without -upgrade-from, this build stands in for the earlier one, at cluster version 3.
+// Without -upgrade-from, this build stands in for the earlier one, at cluster version 4.
 func TestARollingUpgradeGivesLogsTheFourthCopyUnlessTheyChoseWitnesses(t *testing.T) {
 	t.Parallel()
 	config := localcluster.Config{Binary: *upgradeFrom, Nodes: 5}
 	if *upgradeFrom == "" {
-		config.NodeArgs = []string{"--initial-cluster-version", "3"}
+		config.NodeArgs = []string{"--initial-cluster-version", "4"}
 	}
 	c := start(t, config)
 	run := c.command(t).of(localtest.Binary(t))

@@ -100,12 +100,12 @@ func TestACompressedLogIsSwappedArchivedCopiedAndRestored(t *testing.T) {
 	require.NotContains(t, command{t: t}.ok("inspect", c.Node("n1").Dir), "damaged")
 }
 
-// Without -upgrade-from, this build stands in for the earlier one, at cluster version 3.
+// Without -upgrade-from, this build stands in for the earlier one, at cluster version 4.
 func TestALogIsCompressedOnlyOnceTheUpgradeIsConfirmed(t *testing.T) {
 	t.Parallel()
 	config := tolerantCluster(3)
 	if config.Binary = *upgradeFrom; *upgradeFrom == "" {
-		config.NodeArgs = append(config.NodeArgs, "--initial-cluster-version", "3")
+		config.NodeArgs = append(config.NodeArgs, "--initial-cluster-version", "4")
 	}
 	c := start(t, config)
 	c.rollToPrevious(t, func() {})

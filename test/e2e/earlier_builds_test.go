@@ -17,7 +17,7 @@ import (
 )
 
 // Each file has the data directories of a cluster, an archive and a backup, as a kill left them. The directories have the formats 7, 7, 7, 8, 9 and 10,
-// in that order, the archives 4, 4, 4, 5, 6 and 7, and the config database's snapshots 2, 3, 4 and then 5.
+// in that order, the archives 4, 4, 4, 5, 6 and 6, and the config database's snapshots 2, 3, 4 and then 5.
 func TestWhatEarlierBuildsStoredOpensWhole(t *testing.T) {
 	t.Parallel()
 	for _, build := range []string{"66ff66f", "5228412", "110b5a70", "a9582569", previousRelease, latestRelease} {
@@ -29,11 +29,7 @@ func TestWhatEarlierBuildsStoredOpensWhole(t *testing.T) {
 			c := start(t, localcluster.Config{Binary: binary, Dir: dir})
 			run, replicas := c.command(t).of(binary), startDBReplicas(t, c, binary)
 			s.check(run, replicas)
-			if build == latestRelease {
-				c.awaitAllHealthy(t)
-			} else {
-				c.confirmUpgrade(t)
-			}
+			c.confirmUpgrade(t)
 			s.checkAfterRestore(c, run, replicas)
 		})
 	}

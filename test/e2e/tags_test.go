@@ -210,7 +210,7 @@ func TestMalformedTagsAreRefused(t *testing.T) {
 // requireNoTags checks that a cluster refuses tags by every way in, and that nothing lands.
 func requireNoTags(t *testing.T, c *cluster) {
 	t.Helper()
-	const why = "cluster version 4"
+	const why = "cluster version 5"
 	run, log, source := c.command(t), c.createLog(t, "orders", nil, "a"), start(t, small)
 	_, err := log.AppendBatch(bounded(t), client.Batch{Entries: [][]byte{nil}, Tags: []uint64{7}})
 	requireError(t, api.Error_INVALID, err)
@@ -233,7 +233,7 @@ func requireNoTags(t *testing.T, c *cluster) {
 
 func TestTagsWaitForTheUpgradeToBeConfirmed(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "3"}})
+	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "4"}})
 	requireNoTags(t, c)
 	c.confirmUpgrade(t)
 	for _, node := range c.Nodes() {

@@ -58,7 +58,7 @@ func TestAColdUpgradeKeepsEverything(t *testing.T) {
 	c.confirmUpgrade(t)
 	c.Kill()
 	for _, p := range c.Nodes() {
-		requireEnds(t, p, old, "it has format 10")
+		requireEnds(t, p, old, "it has format 11")
 	}
 	c.install(current)
 	s.checkAfterRestore(c, run, replicas)
@@ -188,7 +188,7 @@ func TestAnOlderBuildIsRefusedOnceTheUpgradeIsConfirmed(t *testing.T) {
 	run.ok("metadata", "backup", backupIn(c))
 	require.Contains(t, run.of(old).fails("metadata", "restore", backupIn(c), "--name", "n1", "--dir", t.TempDir()), "format")
 	p.Kill()
-	requireEnds(t, p, old, "it has format 10")
+	requireEnds(t, p, old, "it has format 11")
 
 	// A copy of the disk from before the upgrade lets the older build start. Its peers refuse it.
 	require.NoError(t, rollBack())
@@ -227,7 +227,7 @@ func TestAnOlderBuildIsRefusedByAnOwnEtcdsRecords(t *testing.T) {
 	c.confirmUpgrade(t)
 	c.Kill()
 	require.NoError(t, c.Node("n3").Wipe())
-	why := `has format "5"`
+	why := `has format "6"`
 	if earlierBuildIsTooOld() { // It cannot read the records that 0.2.1 has left either, and may meet one of those first.
 		why = `has format "`
 	}

@@ -33,7 +33,7 @@ type stored struct {
 	Imported map[string]int
 	Times    map[string]string
 	Database storedDatabase
-	// Tagged is the tail of the log "tagged", which only cluster version 4 and later can store.
+	// Tagged is the tail of the log "tagged", which only cluster version 5 and later can store.
 	Tagged int
 }
 
@@ -98,7 +98,7 @@ func storeEverything(t *testing.T, c *cluster, run command) (*stored, dbReplicas
 	}
 	archiveBefore(c, run, 1000, consent...)
 	require.Equal(t, "archive", run.json("chain", "archived")["segments"].([]any)[0].(map[string]any)["protocol"])
-	if *earlierVersion >= 4 {
+	if *earlierVersion >= 5 {
 		s.storeTagged(c, run)
 	}
 	run.ok("cursor", "set", "quorum", "reader", "700")

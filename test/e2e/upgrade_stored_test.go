@@ -34,10 +34,10 @@ const (
 	storedFile    = "stored.json"
 )
 
+// These releases stored at the cluster versions 3 and 4, which this build opens as they are.
 const (
 	previousRelease = "fcf9d654"
-	// latestRelease is the only one that stored at the newest cluster version.
-	latestRelease = "0.3.0"
+	latestRelease   = "94f429be"
 )
 
 // claimStoredDir returns an empty directory, once no other run of these tests has the archive's path or the ports.
@@ -119,7 +119,7 @@ func TestStoreDirectories(t *testing.T) {
 		t.Skip("it writes to testdata, for a new release: give -upgrade-from and -store-as")
 	}
 	dir := claimStoredDir(t)
-	// With five nodes, each open segment has a fourth copy.
+	// From cluster version 5 on, five nodes give each open segment a fourth copy.
 	c := start(t, localcluster.Config{Binary: earlierBuild(t), Dir: dir, Port: storedPort, Nodes: 5})
 	s, replicas := storeEverything(t, c, c.command(t).of(earlierBuild(t)))
 	replicas.kill()

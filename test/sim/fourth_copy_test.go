@@ -466,7 +466,7 @@ func TestAHolderIsNotFedWhatItHolds(t *testing.T) {
 func TestNoBatchSkipsTheWitnessesBeforeAnUpgradeIsConfirmed(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
-		tell(t, setting{nodes: 5, replicas: replicas, version: version.V3, commit: api.CommitFast}, func(s *scenario) {
+		tell(t, setting{nodes: 5, replicas: replicas, version: version.V4, commit: api.CommitFast}, func(s *scenario) {
 			s.keepInUse()
 			c := s.chain()
 			s.expect(!c.Layout.FastCommit && !c.Open().Placement.FastCommit && c.Open().Placement.Holder == nil, "the log has %+v", c.Open())

@@ -126,7 +126,7 @@ impl Error {
     pub(crate) fn too_old_for_tags() -> Self {
         Self::new(
             Code::Invalid,
-            "tags need cluster version 4: upgrade every node, and run 'switchyard upgrade confirm'",
+            "tags need cluster version 5: upgrade every node, and run 'switchyard upgrade confirm'",
         )
     }
 

@@ -157,8 +157,8 @@ func (c *Controller) completeRequest(request *chain.SwapRequest, base chain.Layo
 		return nil, api.Errorf(api.Error_INVALID, "the commit rule is %s or %s, not %.40q", api.CommitFast, api.CommitWitnessed, request.Commit)
 	case request.Compress != "" && request.Compress != l.Codec():
 		return nil, api.Errorf(api.Error_INVALID, "compression is %s or %s, not %.40q", api.CompressZstd, api.CompressNone, request.Compress)
-	case l.Compress && c.logs.Store.ClusterVersion() < version.V4:
-		return nil, api.Errorf(api.Error_INVALID, "compression needs cluster version 4: upgrade every node, and run 'switchyard upgrade confirm'")
+	case l.Compress && c.logs.Store.ClusterVersion() < version.V5:
+		return nil, api.Errorf(api.Error_INVALID, "compression needs cluster version 5: upgrade every node, and run 'switchyard upgrade confirm'")
 	case l.Replicas != 1 && l.Replicas != 3 && l.Replicas != 5:
 		return nil, api.Errorf(api.Error_INVALID, "a log has 3 or 5 replicas, or 1 if it need not survive; not %d", l.Replicas)
 	case l.Replicas == 1 && base.Replicas > 1:

@@ -12,9 +12,9 @@ import (
 // CommitsFast reports whether a layout's new segments are to commit without witnesses, where they have the copies for that.
 //
 // A cluster without witnesses waits for one fsync as it is. And a node from before cluster
-// version 4 would seal a segment without asking its holder.
+// version 5 would seal a segment without asking its holder.
 func (pl *Placer) CommitsFast(layout chain.Layout) bool {
-	return !layout.Witnessed && layout.Replicas > 1 && pl.logs.Store.ClusterVersion() >= version.V4 && pl.HasWitnesses()
+	return !layout.Witnessed && layout.Replicas > 1 && pl.logs.Store.ClusterVersion() >= version.V5 && pl.HasWitnesses()
 }
 
 // holders returns the nodes that could hold a segment's fourth copy, best first.

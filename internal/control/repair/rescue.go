@@ -26,7 +26,7 @@ func (k *Repairer) rescueAfterRestore(t *loop.Task) error {
 	self, _ := store.Node(k.Name)
 	restore := store.Restoration().ID
 	joined := self.Swept != 0 && self.Disk == k.peers.Get(k.Name).Disk
-	if k.Ring == nil || restore == 0 || joined && self.Rescued == restore || store.ClusterVersion() < version.V4 {
+	if k.Ring == nil || restore == 0 || joined && self.Rescued == restore || store.ClusterVersion() < version.V5 {
 		return nil
 	} else if !joined || store.Holding() || store.Sync(t) != nil || store.Holding() {
 		return errStillRestoring

@@ -57,7 +57,7 @@ func (k *Repairer) unheardAreGone(t *loop.Task) error {
 		node, known := store.Node(name)
 		return known && node.State != metastore.Retired && name != k.Name && !k.peers.Get(name).Up
 	}
-	if store.ClusterVersion() < version.V4 || !slices.ContainsFunc(store.Nodes(), func(n metastore.Node) bool { return unheard(n.Name) }) {
+	if store.ClusterVersion() < version.V5 || !slices.ContainsFunc(store.Nodes(), func(n metastore.Node) bool { return unheard(n.Name) }) {
 		return nil
 	}
 	for call, fresh := k.rollCall, false; ; {

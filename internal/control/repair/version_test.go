@@ -14,7 +14,7 @@ import (
 func TestANodeThatHasMissedTheRiseOfTheVersionArchivesInTheNewFormat(t *testing.T) {
 	for _, informed := range []string{"n1", "n2"} { // One of them, at least, leaves the move to another node.
 		t.Run(informed, func(t *testing.T) {
-			scenarioAt(t, version.V3, repair.Options{}, nodes(3), func(r *rig) {
+			scenarioAt(t, version.V4, repair.Options{}, nodes(3), func(r *rig) {
 				r.create(chain.Layout{})
 				r.grow(1, 3)
 				r.awaitRepaired()
@@ -22,7 +22,7 @@ func TestANodeThatHasMissedTheRiseOfTheVersionArchivesInTheNewFormat(t *testing.
 					n.port.Deaf = name != informed
 				}
 				to := chain.Destination{Protocol: "archive", Location: "file://" + t.TempDir()}
-				require.NoError(t, r.nodes[informed].Store.RaiseClusterVersion(r.Task, version.V4))
+				require.NoError(t, r.nodes[informed].Store.RaiseClusterVersion(r.Task, version.V5))
 				require.NoError(t, r.nodes[informed].Logs.Get("log").Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
 					return c.SetMigration(chain.MigrationTarget{Destination: to, Below: c.Open().Number}), nil
 				}))

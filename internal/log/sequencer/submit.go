@@ -65,7 +65,7 @@ func (s *Submitter) Add(records []batch.Record, b *buffer.Buffer) {
 // Submit has the gathered records decided and committed, by the sequencer of the log's open segment or its successor. After an error they are unknown.
 func (s *Submitter) Submit(log *virtuallog.Log, to *chain.Segment, sequence StreamSequence, waited time.Duration, done func([]dedup.Answer, error)) {
 	r, count := &s.request, len(s.request.records)
-	r.to, r.sequence, r.waited, r.inColumns = address{log.Name(), to.ID}, sequence, waited, s.ClusterVersion() >= version.V4
+	r.to, r.sequence, r.waited, r.inColumns = address{log.Name(), to.ID}, sequence, waited, s.ClusterVersion() >= version.V5
 	sent := r
 	if to.Sequencer == s.Endpoint.Name { // A call within the node passes the request itself.
 		sent = &submitRequest{to: r.to, sequence: sequence, waited: waited, Payload: rpc.Payload{Refs: slices.Clone(r.Refs)}}

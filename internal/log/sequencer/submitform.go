@@ -9,7 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
-// From cluster version 4 on, a submission and its reply have these forms. Numbers are little-endian.
+// From cluster version 5 on, a submission and its reply have these forms. Numbers are little-endian.
 // A request has a record for each of its blobs, in the columns of [batch.AppendColumns].
 //
 //	request: | form (1) | segment (8) | sender (8) | stream (8) | index (8) | waited (8) | size of name (2) | log's name | records |

@@ -11,7 +11,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
-// Until cluster version 4, a submission and its reply have the CBOR forms of 0.2.1. Only this file knows them.
+// Until cluster version 5, a submission and its reply have the CBOR forms of 0.2.1. Only this file knows them.
 
 type requestV3 struct {
 	To             address

@@ -129,7 +129,7 @@ func (s *Store) Place(r loglet.Request) (loglet.Placement, error) {
 // PlaceLog implements [chain.Archive].
 func (s *Store) PlaceLog(log uint64, to chain.Destination) (loglet.Placement, error) {
 	v := s.known.ClusterVersion()
-	p := chain.Archived{Log: log, Mirror: to.Mirror, Stamped: v >= version.V2, Wide: v >= version.V3, Columns: v >= version.V4}.At(s.loop.NewID(), to.Location)
+	p := chain.Archived{Log: log, Mirror: to.Mirror, Stamped: v >= version.V2, Wide: v >= version.V3, Columns: v >= version.V5}.At(s.loop.NewID(), to.Location)
 	for _, site := range chain.Sites(p) {
 		if len(site.Location) > maxLocation {
 			return loglet.Placement{}, api.Errorf(api.Error_INVALID, "an archive's URL has at most %d bytes", maxLocation)

@@ -67,7 +67,7 @@ func TestRelease021FindsButCannotReadWhatIsArchivedAtVersion4(t *testing.T) {
 
 func TestAnOlderFormatTakesNoBatchWithTags(t *testing.T) {
 	looptest.Run(t, func(task *loop.Task) {
-		dir, store := t.TempDir(), archive.New(task.Loop, "live", archivetest.Cluster{Version: version.V3})
+		dir, store := t.TempDir(), archive.New(task.Loop, "live", archivetest.Cluster{Version: version.V4})
 		p, err := store.Place(loglet.Request{Location: "file://" + dir})
 		require.NoError(t, err)
 		record := batch.Record{Count: 1, Entries: batch.PackEntries([][]byte{nil}), Tags: batch.PackTags([]uint64{1})}

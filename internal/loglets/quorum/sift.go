@@ -6,7 +6,7 @@ import (
 	"github.com/switchyard-log/switchyard/loop"
 )
 
-// Only a read that names tags uses it, so it needs cluster version 4.
+// Only a read that names tags uses it, so it needs cluster version 5.
 var siftMethod = rpc.Method[siftRequest, readReply]{Name: "quorum.sift", Lane: rpc.Bulk}
 
 type siftRequest struct {

@@ -99,7 +99,7 @@ type Layout struct {
 	Witnessed bool `json:"witnessed,omitempty"`
 	// FastCommit is how release 0.2.1 records its own fast rule. It is kept for nodes that go back, and never set anew.
 	FastCommit bool `json:"fast_commit,omitempty"`
-	// Compress is set if the sequencer compresses batches. It needs cluster version 4.
+	// Compress is set if the sequencer compresses batches. It needs cluster version 5.
 	Compress bool `json:"compress,omitempty"`
 	// Thin is set once an operator has confirmed that sealed segments, too, are to have no more copies than Replicas. It needs cluster version 2.
 	Thin bool `json:"thin,omitempty"`
@@ -107,7 +107,7 @@ type Layout struct {
 
 // CommitRule names the layout's commit rule at a cluster version, as the API does.
 func (l Layout) CommitRule(v version.Version) string {
-	if l.Witnessed || v < version.V4 && !l.FastCommit {
+	if l.Witnessed || v < version.V5 && !l.FastCommit {
 		return api.CommitWitnessed
 	}
 	return api.CommitFast

@@ -26,7 +26,7 @@ func (s *Server) CreateLog(ctx context.Context, req *api.CreateLogRequest) (*api
 		}
 		request := swapRequest(ctx, cmp.Or(req.RequestId, req.Attempt.GetId(), t.NewID()), req.Layout)
 		if req.Source != nil {
-			if req.Source.Compressed && s.Engine.Store.ClusterVersion() >= version.V4 {
+			if req.Source.Compressed && s.Engine.Store.ClusterVersion() >= version.V5 {
 				request.Compress = cmp.Or(request.Compress, api.CompressZstd)
 			}
 			return &api.CreateLogResponse{}, s.Engine.CreateStandby(t, req.Log, request, sourceOf(req.Source))

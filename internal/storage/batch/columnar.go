@@ -9,7 +9,7 @@ import (
 )
 
 // In format 3 the body of a batch of records is each record's head, followed by its entries. Format 4 is for
-// a batch that has tags or is compressed. It needs cluster version 4, and its body is in columns:
+// a batch that has tags or is compressed. It needs cluster version 5, and its body is in columns:
 //
 //	| size of heads (4) | size of tags (4) | plain size of entries (4) | codec (1) | zero (3) | heads | tags | entries |
 //

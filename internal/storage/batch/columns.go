@@ -42,7 +42,7 @@ var columns = [...]column{
 // tagsColumn is the ID of the one column that is not among those.
 const tagsColumn = 128
 
-// AppendColumns encodes all of some undecided records but their entries. It needs cluster version 4.
+// AppendColumns encodes all of some undecided records but their entries. It needs cluster version 5.
 func AppendColumns(b []byte, records []Record) []byte {
 	for i := range records {
 		b = append(b, records[i].Writer[:]...)

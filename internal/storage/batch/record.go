@@ -84,7 +84,7 @@ type Record struct {
 	// Divisible is set if that client could still send them apart.
 	Divisible bool
 	Entries   Entries
-	// Tags has one for each entry, or none if all are 0. They need cluster version 4.
+	// Tags has one for each entry, or none if all are 0. They need cluster version 5.
 	Tags Tags
 }
 

@@ -81,4 +81,4 @@ def unknown_outcome(cause: errors.Error) -> errors.Unknown:
 
 
 def too_old_for_tags() -> errors.Invalid:
-    return errors.Invalid("tags need cluster version 4: upgrade every node, and run 'switchyard upgrade confirm'")
+    return errors.Invalid("tags need cluster version 5: upgrade every node, and run 'switchyard upgrade confirm'")

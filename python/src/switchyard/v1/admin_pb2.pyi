@@ -56,7 +56,7 @@ class Layout(_message.Message):
     """
     compress: _builtins.str
     """With "zstd", batches of entries are compressed once, for the disks, the links and the readers that ask. With "none" they are not.
-    A swap keeps the setting unless it names one, and older segments stay as they are. "zstd" needs cluster version 4.
+    A swap keeps the setting unless it names one, and older segments stay as they are. "zstd" needs cluster version 5.
     """
     @_builtins.property
     def nodes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:

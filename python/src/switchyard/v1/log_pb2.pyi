@@ -114,7 +114,7 @@ class Batch(_message.Message):
 
     @_builtins.property
     def tags(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """One for each entry, or none if all are 0. Readers can ask for the entries of some tags. They need cluster version 4.
+        """One for each entry, or none if all are 0. Readers can ask for the entries of some tags. They need cluster version 5.
         A batch that has them must add 2^30 to entries_each, so that a node too old to keep them refuses the batch.
         Each tag beyond the first 4,096 counts eight bytes towards the 1 MiB.
         """
@@ -979,7 +979,7 @@ class Source(_message.Message):
     follows: _builtins.bool
     """The copy was made to follow its source, so no copier promotes it."""
     compressed: _builtins.bool
-    """The source is compressed. So is the copy, if its layout does not say and its cluster is at version 4. This field is not kept."""
+    """The source is compressed. So is the copy, if its layout does not say and its cluster is at version 5. This field is not kept."""
     @_builtins.property
     def endpoints(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """Up to 8 endpoints of the source's cluster, at which 'switchyard log promote' stops it. They are kept from cluster version 4."""

@@ -321,7 +321,7 @@ public class SwitchyardException extends RuntimeException {
   static SwitchyardException tooOldForTags() {
     return of(
         Code.INVALID,
-        "tags need cluster version 4: upgrade every node, and run 'switchyard upgrade confirm'");
+        "tags need cluster version 5: upgrade every node, and run 'switchyard upgrade confirm'");
   }
 
   /** Finds the error that a stage of a future has wrapped. */
