@@ -13,7 +13,7 @@ import (
 
 // A build would take the batches of another format for damage.
 func TestADataDirOfAnotherFormatIsRefused(t *testing.T) {
-	for format, known := range map[int]bool{5: false, 6: false, 7: true, 8: true, 9: true, 10: true, 11: false} {
+	for format, known := range map[int]bool{5: false, 6: false, 7: true, 8: true, 9: true, 10: true, 11: true, 12: false} {
 		dir := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(dir, memoryFile), fmt.Appendf(nil, `{"format": %d, "node": "a"}`, format), 0o600))
 		f, err := openDataDir(dir, "a", "")

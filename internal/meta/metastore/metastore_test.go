@@ -289,7 +289,7 @@ func TestAMirrorCatchesUpWithSegmentsThatWereDroppedMeanwhile(t *testing.T) {
 func TestAValueInANewerFormatIsRefusedAndNeverOverwritten(t *testing.T) {
 	scenario(t, func(s *stage) {
 		head := s.store.History[len(s.store.History)-1][0]
-		head.Value = append([]byte("6"), head.Value[1:]...)
+		head.Value = append([]byte("7"), head.Value[1:]...)
 		last := s.store.Apply(metastore.Txn{Then: []metastore.Pair{head}})
 		_, err := s.a.Update(s.Task, "log", 1, func(c *chain.Chain) (*chain.Change, error) { return c.TrimBefore(5), nil })
 		if err == nil || !strings.Contains(err.Error(), "format") || len(s.store.History) != int(last) {
