@@ -1776,6 +1776,8 @@ type ConfirmUpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It gives the caller's word that no node will have to go back. See Error.UNCONFIRMED.
 	Confirmed bool `protobuf:"varint,1,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The logs that are to keep the fast commit rule. Only a node of release 94f429be would take it from the others.
+	KeepFast []string `protobuf:"bytes,2,rep,name=keep_fast,json=keepFast,proto3" json:"keep_fast,omitempty"`
 	// Without it, a copy of a request that was refused may be carried out once every node is ready.
 	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1817,6 +1819,13 @@ func (x *ConfirmUpgradeRequest) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
+}
+
+func (x *ConfirmUpgradeRequest) GetKeepFast() []string {
+	if x != nil {
+		return x.KeepFast
+	}
+	return nil
 }
 
 func (x *ConfirmUpgradeRequest) GetAttempt() *Attempt {
@@ -1928,8 +1937,9 @@ type VouchNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the request only asked, the node's present run.
 	Run uint64 `protobuf:"varint,20,opt,name=run,proto3" json:"run,omitempty"`
-	// If the request only asked, whether the node has a new address. To vouch for it is then also to say that its old machine is off.
-	Moved         bool `protobuf:"varint,21,opt,name=moved,proto3" json:"moved,omitempty"`
+	// If the request only asked, the node's word that it has no new address. Without that, to vouch for it may also be
+	// to say that its old machine is off. It is never set by way of a node of release 94f429be or before.
+	Unmoved       bool `protobuf:"varint,21,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1971,9 +1981,9 @@ func (x *VouchNodeResponse) GetRun() uint64 {
 	return 0
 }
 
-func (x *VouchNodeResponse) GetMoved() bool {
+func (x *VouchNodeResponse) GetUnmoved() bool {
 	if x != nil {
-		return x.Moved
+		return x.Unmoved
 	}
 	return false
 }
@@ -4376,19 +4386,20 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\rdrained_until\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\fdrainedUntil\x12%\n" +
 	"\x0esequenced_logs\x18\x1e \x01(\x04R\rsequencedLogs\x12\x18\n" +
-	"\awitness\x18\x1f \x01(\bR\awitness\"g\n" +
+	"\awitness\x18\x1f \x01(\bR\awitness\"\x84\x01\n" +
 	"\x15ConfirmUpgradeRequest\x12\x1c\n" +
-	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x120\n" +
+	"\tconfirmed\x18\x01 \x01(\bR\tconfirmed\x12\x1b\n" +
+	"\tkeep_fast\x18\x02 \x03(\tR\bkeepFast\x120\n" +
 	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"A\n" +
 	"\x16ConfirmUpgradeResponse\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"E\n" +
 	"\x10VouchNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x15\n" +
 	"\x03run\x18\x14 \x01(\x04H\x00R\x03run\x88\x01\x01B\x06\n" +
-	"\x04_run\";\n" +
+	"\x04_run\"?\n" +
 	"\x11VouchNodeResponse\x12\x10\n" +
-	"\x03run\x18\x14 \x01(\x04R\x03run\x12\x14\n" +
-	"\x05moved\x18\x15 \x01(\bR\x05moved\"6\n" +
+	"\x03run\x18\x14 \x01(\x04R\x03run\x12\x18\n" +
+	"\aunmoved\x18\x15 \x01(\bR\aunmoved\"6\n" +
 	"\x15BackupMetadataRequest\x12\x1d\n" +
 	"\n" +
 	"store_lost\x18\x01 \x01(\bR\tstoreLost\",\n" +

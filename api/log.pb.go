@@ -1732,7 +1732,9 @@ type TailResponse struct {
 	// if the log is not compressed, or has had no entries since its sequencer moved or restarted.
 	CompressionRatio float64 `protobuf:"fixed64,23,opt,name=compression_ratio,json=compressionRatio,proto3" json:"compression_ratio,omitempty"`
 	// The log's layout has compression.
-	Compressed    bool `protobuf:"varint,24,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	Compressed bool `protobuf:"varint,24,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// Every node keeps tags. It is set from cluster version 5 on.
+	TakesTags     bool `protobuf:"varint,25,opt,name=takes_tags,json=takesTags,proto3" json:"takes_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1868,6 +1870,13 @@ func (x *TailResponse) GetCompressionRatio() float64 {
 func (x *TailResponse) GetCompressed() bool {
 	if x != nil {
 		return x.Compressed
+	}
+	return false
+}
+
+func (x *TailResponse) GetTakesTags() bool {
+	if x != nil {
+		return x.TakesTags
 	}
 	return false
 }
@@ -2824,7 +2833,7 @@ type GetRevisionResponse struct {
 	ClusterId string `protobuf:"bytes,40,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Who the caller is, if the cluster has access control.
 	Principal string `protobuf:"bytes,41,opt,name=principal,proto3" json:"principal,omitempty"`
-	// As in IdentifyResponse. It is zero from a node of release 0.2.1 or before, which would ignore Layout.compress.
+	// As in IdentifyResponse. It is zero from a node of release 94f429be or before, which would ignore Layout.compress.
 	ClusterVersion uint32 `protobuf:"varint,42,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3640,7 +3649,7 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"batch_size\x18\x06 \x01(\rR\tbatchSize\"\x1f\n" +
 	"\vTailRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"\xe8\x03\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\"\x87\x04\n" +
 	"\fTailResponse\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\x04R\x04tail\x12\x1d\n" +
 	"\n" +
@@ -3663,7 +3672,9 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\x11compression_ratio\x18\x17 \x01(\x01R\x10compressionRatio\x12\x1e\n" +
 	"\n" +
 	"compressed\x18\x18 \x01(\bR\n" +
-	"compressed\"\xbe\x01\n" +
+	"compressed\x12\x1d\n" +
+	"\n" +
+	"takes_tags\x18\x19 \x01(\bR\ttakesTags\"\xbe\x01\n" +
 	"\x06Source\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x10\n" +

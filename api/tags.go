@@ -1,7 +1,7 @@
 package api
 
 const (
-	// HasTags is added to [Batch.EntriesEach] and [Run.BatchSize] in a message that has tags. A node of release 0.2.1
+	// HasTags is added to [Batch.EntriesEach] and [Run.BatchSize] in a message that has tags. An older node
 	// ignores the tags, as it does any field that it does not know, but refuses so large a number. So it cannot drop them.
 	HasTags = 1 << 30
 

@@ -36,6 +36,7 @@ Every node must be up or retired. Without --yes this only says what would happen
 		Args:    cobra.NoArgs,
 	}
 	confirm := addConfirmation(cmd, "no node will have to go back to an older build")
+	keepFast := cmd.Flags().StringSlice("keep-fast", nil, "`logs` that are to keep the fast commit rule, which only nodes of 94f429be would take from them")
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.call(cmd, func(ctx context.Context, c *client.Client) error {
@@ -45,7 +46,7 @@ Every node must be up or retired. Without --yes this only says what would happen
 			} else if status.ClusterVersion == 0 && len(status.Nodes) > 0 {
 				return errOlderBuildAnswered
 			}
-			reached, err := c.ConfirmUpgrade(ctx, confirm.options()...)
+			reached, err := c.ConfirmUpgradeKeepingFast(ctx, *keepFast, confirm.options()...)
 			if err != nil {
 				return explainUnconfirmed(err)
 			} else if version.Version(reached) < version.Newest { // The newest version that it knows has been reached already.

@@ -29,7 +29,7 @@ backup. If it is older, acknowledged entries may be lost and their positions reu
 
 If the node has a new address, you also give your word that its old machine is off, and stays off.
 If that machine still runs, the two may acknowledge different entries at one position.
-So --all leaves out such a node.
+So --all leaves out such a node, and any for which an older build answers.
 
 With TLS, no node can check an access token while it waits, so use --as-node.`,
 		Example: `  switchyard node vouch --all
@@ -123,7 +123,7 @@ func vouchForAll(ctx context.Context, cmd *cobra.Command, flags *clientFlags, c 
 		present, err := vouch(name, 0)
 		if err != nil {
 			return err
-		} else if present.Moved {
+		} else if !present.Unmoved {
 			moved = append(moved, name)
 		} else {
 			runs[name] = present.Run
@@ -136,7 +136,7 @@ func vouchForAll(ctx context.Context, cmd *cobra.Command, flags *clientFlags, c 
 		vouched = append(vouched, name)
 	}
 	if err == nil && len(moved) > 0 {
-		err = api.Errorf(api.Error_UNCONFIRMED, "a node with a new address was left out (%s): power off its old machine for good, and then vouch for it by name", strings.Join(moved, ", "))
+		err = api.Errorf(api.Error_UNCONFIRMED, "a node with a new address, or for which an older build answers, was left out (%s): power off any old machine of it for good, and then vouch for it by name", strings.Join(moved, ", "))
 	}
 	return errors.Join(flags.print(cmd, map[string]any{"vouched": vouched}, func(w io.Writer) {
 		if len(names) == 0 {

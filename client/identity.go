@@ -57,7 +57,7 @@ func (w *writer) ensureEpoch() error {
 	if !w.queue.generation.set && !w.independent {
 		w.queue.generation = generation{bounds.Generation, true}
 	}
-	w.identity, w.logID, w.binds = identity, bounds.LogId, bounds.BindsStreams
+	w.identity, w.logID, w.binds, w.takesTags = identity, bounds.LogId, bounds.BindsStreams, bounds.TakesTags
 	w.lastUse, w.window = began, time.Duration(bounds.DedupWindowMs)*time.Millisecond
 	w.queue.replayEnd, w.queue.covered = used, queued
 	if !w.named {

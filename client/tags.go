@@ -36,10 +36,10 @@ func (b *batch) addTags(in Batch) int {
 }
 
 // refusedTags reports whether the stream has ended because its cluster has no tags. The node has then
-// answered all the batches that it took. A node of 0.2.1 says only that a number is wrong. The writer's lock is held.
+// answered all the batches that it took. An older node says only that a number is wrong. The writer's lock is held.
 func (s *appendStream) refusedTags(why error) bool {
 	q := &s.w.queue
-	return !s.w.binds && final(why).GetCode() == api.Error_INVALID && slices.ContainsFunc(q.batches[:q.sent], func(b *batch) bool { return len(b.tags) > 0 })
+	return !s.w.takesTags && final(why).GetCode() == api.Error_INVALID && slices.ContainsFunc(q.batches[:q.sent], func(b *batch) bool { return len(b.tags) > 0 })
 }
 
 // placed reports whether a filtered chunk has a position for each entry, in order and within its bounds.

@@ -9,8 +9,14 @@ import (
 // ConfirmUpgrade raises the cluster version once every node has been upgraded, and returns it.
 // It must be [Confirmed] unless there is nothing to do, since no node can go back to an older build afterwards.
 func (c *Client) ConfirmUpgrade(ctx context.Context, options ...ChangeOption) (uint32, error) {
+	return c.ConfirmUpgradeKeepingFast(ctx, nil, options...)
+}
+
+// ConfirmUpgradeKeepingFast is [Client.ConfirmUpgrade], and names logs that are to keep the rule
+// [api.CommitFast]. Only nodes of release 94f429be would take it from the others.
+func (c *Client) ConfirmUpgradeKeepingFast(ctx context.Context, logs []string, options ...ChangeOption) (uint32, error) {
 	response, err := changeCluster(ctx, c, func(ctx context.Context, to *conn, a *api.Attempt) (*api.ConfirmUpgradeResponse, error) {
-		return api.NewAdminClient(to).ConfirmUpgrade(ctx, &api.ConfirmUpgradeRequest{Attempt: a, Confirmed: confirmed(options)})
+		return api.NewAdminClient(to).ConfirmUpgrade(ctx, &api.ConfirmUpgradeRequest{Attempt: a, Confirmed: confirmed(options), KeepFast: logs})
 	})
 	return response.GetClusterVersion(), err
 }

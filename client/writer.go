@@ -94,8 +94,8 @@ type writer struct {
 	lastUse time.Time
 	window  time.Duration
 	checked time.Time // when the writer last sent something whose answer showed that the log knew it
-	// binds is set if the nodes can bind a stream. Only the writer's goroutine uses it.
-	binds bool
+	// These say whether the nodes can bind a stream, and keep tags. Only the writer's goroutine uses them.
+	binds, takesTags bool
 	// newest is the last Writer that was made of this one. All the earlier ones have failed.
 	newest *Writer
 }

@@ -78,7 +78,7 @@ var cases = []testCase{
 	{name: "tags/progress", run: aShardKnowsHowFarItHasGot},
 	{name: "tags/limit", run: aShardsLimitCountsItsOwnEntries},
 	{name: "tags/quota", run: aDividedBatchKeepsItsTags},
-	{name: "tags/old-cluster", run: anOldClusterRefusesTags, ownNodes: 3, nodeArgs: []string{"--initial-cluster-version", "3"}},
+	{name: "tags/old-cluster", run: anOldClusterRefusesTags, ownNodes: 3, nodeArgs: []string{"--initial-cluster-version", "4"}},
 	{name: "trim/reader", run: aReaderIsToldOfATrim},
 	{name: "trim/next-log", run: aRetriedTrimSparesTheNextLog},
 	{name: "trim/repeated", run: aTrimThatAProxyRepeatsIsMadeOnce, ownNodes: 3, inClear: true},

@@ -93,7 +93,7 @@ func TestAVouchForAllLeavesOutANodeThatHasMoved(t *testing.T) {
 	cmd := command{t: t, endpoints: []string{n2.Endpoint}}
 	stdout, stderr, code := cmd.run([]string{"node", "vouch", "--all"})
 	require.Empty(t, stdout)
-	require.Contains(t, stderr, "a node with a new address was left out (n2)")
+	require.Contains(t, stderr, "was left out (n2)")
 	require.NotZero(t, code)
 	cmd.ok("node", "vouch", "n2")
 	cmd.ok("log", "create", "orders")

@@ -11,21 +11,22 @@ import (
 
 type runID struct {
 	Run uint64
-	// Moved, in an answer, is set if the word would also be that an old machine is off: see moves.go.
-	Moved bool `cbor:",omitempty"`
+	// Unmoved, in an answer, is set unless the word may also be that an old machine is off: see
+	// moves.go. An older build never sets it, wherever it runs.
+	Unmoved bool `cbor:",omitempty"`
 }
 
 var runMethod = rpc.Method[runID, runID]{Name: "vouch.run"}
 
 // ByHandInRun is [ByHand] for one run of a node. Given zero it only asks which that is.
-func ByHandInRun(t *loop.Task, e *rpc.Endpoint, node string, run uint64) (present uint64, moved bool, _ error) {
+func ByHandInRun(t *loop.Task, e *rpc.Endpoint, node string, run uint64) (present uint64, unmoved bool, _ error) {
 	reply, err := runMethod.Call(t, e, node, &runID{Run: run}, restTicks*Tick)
 	if err != nil {
 		return 0, false, err
 	} else if run != 0 && run != reply.Run {
 		return 0, false, api.Errorf(api.Error_STALE, "%s has restarted since the request was made, so it was not vouched for", node)
 	}
-	return reply.Run, reply.Moved, nil
+	return reply.Run, reply.Unmoved, nil
 }
 
 // WordOutlasts reports whether an operator's word holds for the next incarnation too. It does if this one ended only because it
@@ -42,6 +43,6 @@ func (w *Witness) serveByHandInRun() {
 			w.state.VouchByHand()
 			w.settle()
 		}
-		reply(&runID{run, len(w.state.moves) > 0 && !w.state.ByHand()}, nil)
+		reply(&runID{run, len(w.state.moves) == 0 || w.state.ByHand()}, nil)
 	})
 }

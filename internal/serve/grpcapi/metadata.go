@@ -19,8 +19,8 @@ func (s *Server) VouchNode(ctx context.Context, req *api.VouchNodeRequest) (*api
 			return nil, api.Errorf(api.Error_NO_SUCH_NODE, "there is no node %q", req.Node)
 		}
 		if req.Run != nil {
-			run, moved, err := vouch.ByHandInRun(t, s.Engine.Endpoint, req.Node, *req.Run)
-			return &api.VouchNodeResponse{Run: run, Moved: moved}, err
+			run, unmoved, err := vouch.ByHandInRun(t, s.Engine.Endpoint, req.Node, *req.Run)
+			return &api.VouchNodeResponse{Run: run, Unmoved: unmoved}, err
 		}
 		return &api.VouchNodeResponse{}, vouch.ByHand(t, s.Engine.Endpoint, req.Node)
 	})

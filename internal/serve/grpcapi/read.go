@@ -218,8 +218,8 @@ func (s *Server) Tail(ctx context.Context, req *api.TailRequest) (*api.TailRespo
 			return &api.TailResponse{
 				Tail: uint64(tail.CommitPoint.Position), TrimPoint: uint64(trim), Fence: tail.Fence, Generation: tail.Generation,
 				Epoch: tail.Epoch, LogId: log.Chain().ID, DedupWindowMs: uint64(tail.Window.Milliseconds()), ClusterId: s.Cluster,
-				BindsStreams: s.Engine.Store.ClusterVersion() >= version.V4,
-				AncestorIds:  s.Ancestors(), IgnoredIds: s.Engine.Store.Restoration().Descent.Ignored(), LostTo: uint64(log.Chain().LostTo),
+				BindsStreams: s.Engine.Store.ClusterVersion() >= version.V4, TakesTags: s.Engine.HasTags(),
+				AncestorIds: s.Ancestors(), IgnoredIds: s.Engine.Store.Restoration().Descent.Ignored(), LostTo: uint64(log.Chain().LostTo),
 				Copy: copyState(log.Chain().Open().Source, tail), CompressionRatio: tail.Ratio, Compressed: log.Chain().Layout.Compress,
 			}, nil
 		}

@@ -29,6 +29,7 @@ class Identity:
         self.writer: log_pb2.Writer | None = None  # None while it needs an epoch
         self.log_id = 0
         self.binds = False  # whether the nodes can bind a stream
+        self.takes_tags = False  # whether they keep tags
         # The log remembers the writer for at least the window after its last use, which is by time.monotonic.
         self._window = self._last_use = 0.0
         self._wall_clock_offset = 0.0
@@ -112,6 +113,7 @@ class Identity:
         if queue.generation is None and not queue.independent:
             queue.generation = bounds.generation
         self.writer, self.log_id, self.binds = writer, bounds.log_id, bounds.binds_streams
+        self.takes_tags = bounds.takes_tags
         self._window, self._last_use = bounds.dedup_window_ms / 1000, 0
         self.used(began)
 

@@ -108,8 +108,8 @@ class Stream:
                 retry.patience.ran_out()
             raise
         except errors.Error as error:
-            # A cluster without tags has answered all that it took. A node of 0.2.1 says only that a number is wrong.
-            if isinstance(error, errors.Invalid) and not self._identity.binds and any(b.tags for b in queue.sent):
+            # A cluster without tags has answered all that it took. An older node says only that a number is wrong.
+            if isinstance(error, errors.Invalid) and not self._identity.takes_tags and any(b.tags for b in queue.sent):
                 queue.turned_away()
                 raise too_old_for_tags() from error
             # A log may be deleted just after it took a batch. Any other error that comes first is a refusal.

@@ -24,6 +24,8 @@ pub(super) struct Identity {
     pub log_id: u64,
     /// Whether the nodes can bind a stream.
     pub binds: bool,
+    /// Whether they keep tags.
+    pub takes_tags: bool,
     /// Half of the time for which the log remembers an idle writer, unless the epoch cannot be renewed.
     renew_after: Option<Duration>,
     /// It is kept by both clocks, since the monotonic one stands still while a machine is suspended.
@@ -126,6 +128,7 @@ impl Shared {
             writer: Some(writer.clone()),
             log_id: bounds.log_id,
             binds: bounds.binds_streams,
+            takes_tags: bounds.takes_tags,
             renew_after,
             ..Default::default()
         };

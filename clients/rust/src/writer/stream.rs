@@ -316,8 +316,8 @@ impl State {
     fn conclude(&mut self, mut end: End, roams: bool) -> End {
         if let End::Failed(error) = &mut end {
             match error.code() {
-                // A cluster without tags has answered all that it took. A node of 0.2.1 says only that a number is wrong.
-                Code::Invalid if !self.identity.binds && self.queue.sent_tags() => {
+                // A cluster without tags has answered all that it took. An older node says only that a number is wrong.
+                Code::Invalid if !self.identity.takes_tags && self.queue.sent_tags() => {
                     *error = Error::too_old_for_tags();
                     self.queue.turned_away();
                 }

@@ -896,9 +896,14 @@ class ConfirmUpgradeRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     CONFIRMED_FIELD_NUMBER: _builtins.int
+    KEEP_FAST_FIELD_NUMBER: _builtins.int
     ATTEMPT_FIELD_NUMBER: _builtins.int
     confirmed: _builtins.bool
     """It gives the caller's word that no node will have to go back. See Error.UNCONFIRMED."""
+    @_builtins.property
+    def keep_fast(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The logs that are to keep the fast commit rule. Only a node of release 94f429be would take it from the others."""
+
     @_builtins.property
     def attempt(self) -> _log_pb2.Attempt:
         """Without it, a copy of a request that was refused may be carried out once every node is ready."""
@@ -907,11 +912,12 @@ class ConfirmUpgradeRequest(_message.Message):
         self,
         *,
         confirmed: _builtins.bool = ...,
+        keep_fast: _abc.Iterable[_builtins.str] | None = ...,
         attempt: _log_pb2.Attempt | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "confirmed", b"confirmed", "keep_fast", b"keep_fast"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -968,20 +974,22 @@ class VouchNodeResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RUN_FIELD_NUMBER: _builtins.int
-    MOVED_FIELD_NUMBER: _builtins.int
+    UNMOVED_FIELD_NUMBER: _builtins.int
     run: _builtins.int
     """If the request only asked, the node's present run."""
-    moved: _builtins.bool
-    """If the request only asked, whether the node has a new address. To vouch for it is then also to say that its old machine is off."""
+    unmoved: _builtins.bool
+    """If the request only asked, the node's word that it has no new address. Without that, to vouch for it may also be
+    to say that its old machine is off. It is never set by way of a node of release 94f429be or before.
+    """
     def __init__(
         self,
         *,
         run: _builtins.int = ...,
-        moved: _builtins.bool = ...,
+        unmoved: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["moved", b"moved", "run", b"run"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["run", b"run", "unmoved", b"unmoved"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

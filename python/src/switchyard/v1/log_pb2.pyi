@@ -893,6 +893,7 @@ class TailResponse(_message.Message):
     BINDS_STREAMS_FIELD_NUMBER: _builtins.int
     COMPRESSION_RATIO_FIELD_NUMBER: _builtins.int
     COMPRESSED_FIELD_NUMBER: _builtins.int
+    TAKES_TAGS_FIELD_NUMBER: _builtins.int
     tail: _builtins.int
     trim_point: _builtins.int
     """The first readable position, as far as this node has heard."""
@@ -919,6 +920,8 @@ class TailResponse(_message.Message):
     """
     compressed: _builtins.bool
     """The log's layout has compression."""
+    takes_tags: _builtins.bool
+    """Every node keeps tags. It is set from cluster version 5 on."""
     @_builtins.property
     def ancestor_ids(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The clusters that this one was restored from, directly or not. An empty ID stands for any that are not known."""
@@ -949,10 +952,11 @@ class TailResponse(_message.Message):
         binds_streams: _builtins.bool = ...,
         compression_ratio: _builtins.float = ...,
         compressed: _builtins.bool = ...,
+        takes_tags: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["copy", b"copy"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "binds_streams", b"binds_streams", "cluster_id", b"cluster_id", "compressed", b"compressed", "compression_ratio", b"compression_ratio", "copy", b"copy", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "ignored_ids", b"ignored_ids", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ancestor_ids", b"ancestor_ids", "binds_streams", b"binds_streams", "cluster_id", b"cluster_id", "compressed", b"compressed", "compression_ratio", b"compression_ratio", "copy", b"copy", "dedup_window_ms", b"dedup_window_ms", "epoch", b"epoch", "fence", b"fence", "generation", b"generation", "ignored_ids", b"ignored_ids", "log_id", b"log_id", "lost_to", b"lost_to", "tail", b"tail", "takes_tags", b"takes_tags", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1417,7 +1421,7 @@ class GetRevisionResponse(_message.Message):
     principal: _builtins.str
     """Who the caller is, if the cluster has access control."""
     cluster_version: _builtins.int
-    """As in IdentifyResponse. It is zero from a node of release 0.2.1 or before, which would ignore Layout.compress."""
+    """As in IdentifyResponse. It is zero from a node of release 94f429be or before, which would ignore Layout.compress."""
     def __init__(
         self,
         *,

@@ -293,8 +293,8 @@ final class AppendStream {
 
   /** Notes what the failure of the stream says about the batches that it has not answered. */
   private End conclude(SwitchyardException error) {
-    if (error.code() == Code.INVALID && !identity.binds && backlog.hasSentTags()) {
-      // A cluster without tags has answered all that it took. A node of 0.2.1 says only that a
+    if (error.code() == Code.INVALID && !identity.takesTags && backlog.hasSentTags()) {
+      // A cluster without tags has answered all that it took. An older node says only that a
       // number is wrong.
       backlog.turnedAway();
       return End.failed(SwitchyardException.tooOldForTags());

@@ -30,6 +30,9 @@ final class Identity {
   /** Whether the nodes can bind a stream. */
   boolean binds;
 
+  /** Whether they keep tags. */
+  boolean takesTags;
+
   /** When the writer last sent something whose answer showed that the log knew it. */
   long checked;
 
@@ -201,6 +204,7 @@ final class Identity {
     writer = next;
     logId = bounds.getLogId();
     binds = bounds.getBindsStreams();
+    takesTags = bounds.getTakesTags();
     renewAfter =
         options.epoch.isPresent()
             ? 0
