@@ -44,15 +44,12 @@ func (j *job) commandLine() string {
 type class string
 
 const (
-	// A computing job reads no real clock, so it can do with the time that the others leave.
+	// A computing job reads no real clock, so it can share every core. These jobs run before all others.
 	computing class = "computing"
 	// An ordinary job has generous deadlines, and may have nodes that take a starved peer for dead.
 	ordinary class = "ordinary"
 	// A bounded job limits a wait or a node's memory. It has cores of its own, and the first call on them.
 	bounded class = "bounded"
-	// A bursty job floods the clusters that it faults, and bounds each outage. It takes several times
-	// its average cores for seconds, and waits for many syncs, so only computing jobs run beside it.
-	bursty class = "bursty"
 	// A lone job overloads whatever it runs on, and has the machine to itself.
 	lone class = "lone"
 )

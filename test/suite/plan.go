@@ -18,6 +18,7 @@ var simulated = []string{"test/sim", "internal/control/repair", "internal/cluste
 var floods = []string{"flood_test.go", "greed_test.go"}
 
 // verifying are the tests that put real nodes through many of package verify's faults and floods.
+// They take several times their average cores for seconds, and bound each outage, so they run alone.
 var verifying = []string{
 	"internal/harness/verify TestAClusterKeepsItsPromisesThroughFaults",
 	"test/e2e TestEveryKindOfFaultHasATurn",
@@ -146,10 +147,8 @@ func (p *planner) addTest(label string, t goTest, m mode, tools bool) *job {
 	case slices.Contains(simulated, t.dir):
 		// More threads would only collect more garbage.
 		j.class, j.env = computing, []string{fmt.Sprint("GOMAXPROCS=", min(p.cores, 4))}
-	case t.alone:
+	case t.alone, slices.Contains(verifying, t.dir+" "+t.name):
 		j.class = lone
-	case slices.Contains(verifying, t.dir+" "+t.name):
-		j.class = bursty
 	case isBounded(t):
 		j.class = bounded
 	case t.dir == "test/conformance":

@@ -54,9 +54,10 @@ func TestEveryJobRunsOnceAndWithinTheBudget(t *testing.T) {
 		b := budget{float64(1 + random.IntN(32)), 1000 + random.IntN(8000), 1000 + random.IntN(8000)}
 		var jobs []*job
 		for i := range 200 {
-			j := made(fmt.Sprint(i), []class{computing, ordinary, ordinary, bounded, bursty, lone}[random.IntN(6)], float64(random.IntN(10)), 6*random.Float64())
+			j := made(fmt.Sprint(i), []class{computing, ordinary, ordinary, bounded, lone}[random.IntN(5)], float64(random.IntN(10)), 6*random.Float64())
 			if j.cost.megabytes, j.cost.disk = random.IntN(3000), random.IntN(3000); i > 0 && random.IntN(3) == 0 {
 				j.needs = []*job{jobs[random.IntN(i)]}
+				j.needs[0].class, j.needs[0].needs = computing, nil // Only builds are needed.
 			}
 			jobs = append(jobs, j)
 		}
@@ -86,16 +87,16 @@ func TestTheLongestJobStartsFirstAndAWideOneIsNotOvertaken(t *testing.T) {
 	require.Equal(t, map[string]int{"long": 0, "wide": 100, "short": 110}, pretend(t, jobs, budget{2, 1000, 1000}, plenty, func(map[*job]bool) {}))
 }
 
-func TestOnlyAComputingJobBorrowsTheCoresOfABoundedOne(t *testing.T) {
-	jobs := []*job{made("bounded", bounded, 30, 0.5), made("ordinary", ordinary, 20, 0.5), made("computing", computing, 10, 1)}
-	require.Equal(t, map[string]int{"bounded": 0, "computing": 0, "ordinary": 30}, pretend(t, jobs, budget{2, 1000, 1000}, plenty, func(map[*job]bool) {}))
+func TestNoJobBorrowsTheCoresOfABoundedOne(t *testing.T) {
+	jobs := []*job{made("bounded", bounded, 30, 0.5), made("ordinary", ordinary, 20, 0.5)}
+	require.Equal(t, map[string]int{"bounded": 0, "ordinary": 30}, pretend(t, jobs, budget{2, 1000, 1000}, plenty, func(map[*job]bool) {}))
 }
 
-func TestOnlyComputingJobsRunBesideABuildOrABurstyJob(t *testing.T) {
+func TestNoJobReadsARealClockBesideAComputingOrALoneOne(t *testing.T) {
 	build := made("build", computing, 5, 1)
 	build.tiers = 0
-	jobs := []*job{build, made("bursty", bursty, 10, 1, build), made("ordinary", ordinary, 100, 1), made("computing", computing, 50, 1)}
-	require.Equal(t, map[string]int{"build": 0, "computing": 0, "bursty": 5, "ordinary": 15}, pretend(t, jobs, budget{32, 1000, 1000}, plenty, func(map[*job]bool) {}))
+	jobs := []*job{build, made("lone", lone, 10, 1, build), made("ordinary", ordinary, 100, 1), made("computing", computing, 50, 1)}
+	require.Equal(t, map[string]int{"build": 0, "computing": 0, "lone": 50, "ordinary": 60}, pretend(t, jobs, budget{32, 1000, 1000}, plenty, func(map[*job]bool) {}))
 }
 
 func TestFewerJobsStartOnAMachineWithNoIdleCore(t *testing.T) {
@@ -115,7 +116,7 @@ func TestATestWhoseBuildFailedCountsAsFailed(t *testing.T) {
 	build := made("broken build", computing, 1, 1)
 	link := made("link", computing, 1, 1, build)
 	jobs := []*job{build, link, made("blocked", ordinary, 1, 1, link), made("other", ordinary, 1, 1)}
-	require.Equal(t, map[string]int{"broken build": 0, "other": 0}, pretend(t, jobs, budget{4, 1000, 1000}, plenty, func(map[*job]bool) {}))
+	require.Equal(t, map[string]int{"broken build": 0, "other": 1}, pretend(t, jobs, budget{4, 1000, 1000}, plenty, func(map[*job]bool) {}))
 
 	var out strings.Builder
 	require.ErrorIs(t, newReport(&out, jobs).finish(""), errFailed)

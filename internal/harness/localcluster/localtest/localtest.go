@@ -84,7 +84,17 @@ func checkLogs(t testing.TB, dir string) {
 		for i, path := range paths {
 			lines := strings.SplitAfter(outputs[i], "\n")
 			t.Logf("%s ends with:\n%s", filepath.Base(path), strings.Join(lines[max(0, len(lines)-30):], ""))
+			keep(t, path, outputs[i])
 		}
+	}
+}
+
+// keep saves a process's whole output where the scheduler in test/suite says, since the test's own files go with it.
+func keep(t testing.TB, path, output string) {
+	if root := os.Getenv("SWITCHYARD_TEST_KEEP"); root != "" {
+		dir := filepath.Join(root, t.Name(), filepath.Base(filepath.Dir(path)))
+		require.NoError(t, os.MkdirAll(dir, 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, filepath.Base(path)), []byte(output), 0o644))
 	}
 }
 
