@@ -157,10 +157,11 @@ func TestACrowdEndsWithItsLastWriter(t *testing.T) {
 	}
 	gatherCrowd(t)
 	c := startFake(t, 1).dial(t)
-	for range 5 {
+	// A writer joins only at an answer that finds it not sending, which no one append ensures.
+	for appends := 0; !led(); appends++ {
+		require.Less(t, appends, 1000, "the writer has not joined the crowd")
 		appendOne(t, c.Log("log"))
 	}
-	require.Eventually(t, led, time.Minute, 10*ms)
 	c.Close()
 	require.Eventually(t, func() bool { return !led() }, time.Minute, 10*ms)
 }
