@@ -9,9 +9,10 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 install() {
-	cmp -s pyproject.toml .venv/pyproject.toml && return
+	cmp -s pyproject.toml .venv/pyproject.toml && cmp -s constraints.txt .venv/constraints.txt && return
 	python3 -c 'import ensurepip' 2>/dev/null || ../tools/install.sh python3 python3-venv
-	python3 -m venv .venv && .venv/bin/pip install --quiet --editable '.[dev]' && cp pyproject.toml .venv/
+	python3 -m venv .venv && .venv/bin/pip install --quiet --constraint constraints.txt --editable '.[dev]' &&
+		cp pyproject.toml constraints.txt .venv/
 }
 
 generate() {
