@@ -135,7 +135,7 @@ func TestAnAppendThatBeginsInTheOutageBeforeALossDoesNotExpire(t *testing.T) {
 }
 
 func TestABusyWritersAppendDoesNotExpireInTheOutageBeforeALoss(t *testing.T) {
-	if knownbug.Open(t, "silent-spare-hides-loss") {
+	if knownbug.Open(t, "silent-spare-hides-loss", ": expired") {
 		return
 	}
 	withLossMarks(t, func(t *testing.T, f *fakeCluster, log *Log) {

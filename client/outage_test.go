@@ -91,7 +91,7 @@ func TestAClientGetsPastTwoFrozenNodesSoonAfterALongCut(t *testing.T) {
 }
 
 func TestAClientGetsPastEightFrozenNodesSoonAfterALongPauseOfAll(t *testing.T) {
-	if knownbug.Open(t, "silent-endpoints-tried-in-turn") {
+	if knownbug.Open(t, "silent-endpoints-tried-in-turn", "and should take from") {
 		return
 	}
 	for pause := 15 * time.Second; pause < 45*time.Second; pause += time.Second {

@@ -161,7 +161,7 @@ func TestClientsLeaveANodeSoonThatIsLostJustAfterAnother(t *testing.T) {
 }
 
 func TestFollowersLeaveANodeSoonThatIsLostJustAfterAnother(t *testing.T) {
-	if knownbug.Open(t, "second-fault-finds-no-spare") {
+	if knownbug.Open(t, "second-fault-finds-no-spare", "it took 1.5s") {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

@@ -23,7 +23,7 @@ import (
 // docs/configdb.md: "A replica refuses a put or a new lease that would pass --quota."
 func TestWritesAtTheSameMomentDoNotPassTheQuota(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "quota-in-flight") {
+	if knownbug.Sometimes(t, "quota-in-flight", "is not less than or equal to") {
 		return
 	}
 	ctx, log := testContext(t), newLog(t, startCluster(t))

@@ -15,7 +15,7 @@ import (
 
 // The marks of tests, the README, the page of known issues and the journal name each bug by its file in journal/bugs.
 func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
-	mark := regexp.MustCompile(`(?m)^\s*if knownbug\.\w+\(t, "([\w-]+)"\)|expected to fail: journal/bugs/([\w-]+)\.md`)
+	mark := regexp.MustCompile(`(?m)^\s*if knownbug\.\w+\(t, "([\w-]+)",|expected to fail: journal/bugs/([\w-]+)\.md`)
 	marked := map[string]bool{}
 	require.NoError(t, filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
 		switch name := filepath.Base(path); {

@@ -34,7 +34,7 @@ func atItsQuota(t *testing.T) member {
 
 func TestADatabaseAtItsLogsQuotaCanStillTakeASnapshot(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "database-at-log-quota") {
+	if knownbug.Open(t, "database-at-log-quota", "has reached the quota") {
 		return
 	}
 	m := atItsQuota(t)

@@ -141,7 +141,7 @@ func TestAProducerFromBeforeAnAcceptedLossIsNotToldToNumberAnew(t *testing.T) {
 
 func TestAProducersFirstBatchLandsOnceAcrossAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "kafka-first-batch-repeats") {
+	if knownbug.Open(t, "kafka-first-batch-repeats", "is not less than or equal to") {
 		return
 	}
 	r, lose := startLoss(t)

@@ -77,7 +77,7 @@ func TestTwoRestoresFromTheSameDisksHaveDifferentEpochs(t *testing.T) {
 
 func TestAConsumerWithABareOffsetIsToldOfALaterLog(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "kafka-bare-offset") {
+	if knownbug.Open(t, "kafka-bare-offset", "Should be empty") {
 		return
 	}
 	r := startRig(t, Config{})

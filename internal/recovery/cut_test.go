@@ -86,7 +86,7 @@ func TestACutOfBatchesWithoutEntriesBeforeAMissingStretchStays(t *testing.T) {
 }
 
 func TestACutStaysWhenTheMissingStretchBehindItIsFound(t *testing.T) {
-	if knownbug.Open(t, "found-segment-undoes-cut") {
+	if knownbug.Open(t, "found-segment-undoes-cut", "gateway/read.go") {
 		return
 	}
 	tell(t, func(s *scenario) {

@@ -10,7 +10,7 @@ import (
 
 // The store never went back. While b was down the log was deleted and made again, and then the disks of a and c were replaced in turn.
 func TestALogWhoseDeletionWasOnlyOnReplacedDisksIsNoSecondHistory(t *testing.T) {
-	if knownbug.Open(t, "namesake-stops-restore") {
+	if knownbug.Open(t, "namesake-stops-restore", "has two histories") {
 		return
 	}
 	now := Manifest{Logs: []LogRecord{{ID: 2, Name: "log"}}, Nodes: []NodeRecord{{Name: "a", Disk: 3}, {Name: "b", Disk: 5}, {Name: "c", Disk: 9}}}

@@ -94,7 +94,7 @@ func TestALogThatWasMadeAgainOnAStoreThatHadGoneBackIsAnotherHistory(t *testing.
 
 // The store never went back. While b was down, a's disk was replaced, the log was deleted and made again, and later deletions pushed that one out of the manifests.
 func TestALogWhoseDeletionIsForgottenIsNoSecondHistory(t *testing.T) {
-	if knownbug.Open(t, "namesake-stops-restore") {
+	if knownbug.Open(t, "namesake-stops-restore", "has two histories") {
 		return
 	}
 	var later []Deletion

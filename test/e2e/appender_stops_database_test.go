@@ -15,7 +15,7 @@ import (
 // A replica needs admin on its log, so this entry cannot come from one of a later release.
 func TestATokenThatMayOnlyAppendStopsNoReplica(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "appender-stops-replicas") {
+	if knownbug.Open(t, "appender-stops-replicas", "the replica has stopped") {
 		return
 	}
 	c := startSecure(t, small)

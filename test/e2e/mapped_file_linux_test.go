@@ -14,7 +14,7 @@ import (
 // Only the member's file has failed, so the node should lose only its member. Cutting the file short makes its pages fault as a dead disk does.
 func TestANodeOutlivesAFailedReadOfEtcdsMemoryMap(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "mapped-file-read-fails") {
+	if knownbug.Open(t, "mapped-file-read-fails", "the whole node has ended") {
 		return
 	}
 	c := start(t, small)

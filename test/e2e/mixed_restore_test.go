@@ -75,7 +75,7 @@ func TestTheStatusOfARestoreThatTheEarlierBuildHasFoundedNamesTheRelease(t *test
 	if os.Getenv(variable) == "" {
 		t.Setenv(variable, earlierBuild(t))
 	}
-	if knownbug.Open(t, "mixed-builds-split-restore") {
+	if knownbug.Open(t, "mixed-builds-split-restore", `does not contain "release"`) {
 		return
 	}
 	c := restoredByTheEarlierBuild(t, os.Getenv(variable))

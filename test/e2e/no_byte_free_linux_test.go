@@ -37,7 +37,7 @@ func (c *cluster) requireTailAndEntry(t *testing.T) {
 	defer cancel()
 	var got []string
 	for entry, err := range c.client.Log("orders").Read(ctx) {
-		require.NoError(t, err)
+		require.NoError(t, err, "a read on full disks")
 		got = append(got, string(entry.Data))
 	}
 	require.Equal(t, []string{"acknowledged"}, got)
@@ -57,7 +57,7 @@ func TestReadsOutlastARestartOfAllNodesOnDisksWithNoByteFree(t *testing.T) {
 }
 
 func TestReadsOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree(t *testing.T) {
-	if knownbug.Sometimes(t, "no-space-stops-reads") {
+	if knownbug.Sometimes(t, "no-space-stops-reads", "a read on full disks") {
 		return
 	}
 	withSmallDisks(t, 5, []string{"n1", "n2", "n3", "n4", "n5"}, func(c *cluster) {

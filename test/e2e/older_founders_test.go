@@ -18,7 +18,7 @@ func TestARestoresStoreComesUpThoughTwoInitialMembersAreOlderCopies(t *testing.T
 // Only n4 knows, and it speaks to the others only once they have founded the store.
 func TestARestoresStoreComesUpThoughAllInitialMembersAreOlderCopies(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "older-founders-stop-restore") {
+	if knownbug.Sometimes(t, "older-founders-stop-restore", "the restored nodes come up") {
 		return
 	}
 	restoreOlderFounders(t, 4, 3)
@@ -40,5 +40,5 @@ func restoreOlderFounders(t *testing.T, nodes, copies int) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	require.NoError(t, c.WaitReady(ctx))
+	require.NoError(t, c.WaitReady(ctx), "the restored nodes come up")
 }

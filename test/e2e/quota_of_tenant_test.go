@@ -186,7 +186,7 @@ func TestOnlyOneAppendOfAResentBatchCrossesAQuota(t *testing.T) {
 
 func TestOnlyOneAppendOfAResentBatchCrossesATinyQuota(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "burst-passes-quota") {
+	if knownbug.Open(t, "burst-passes-quota", "is not less than or equal to") {
 		return
 	}
 	fillWithResentBatches(t, 64<<10)

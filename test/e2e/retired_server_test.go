@@ -80,7 +80,7 @@ func TestARetiredMachinesKeyTurnsNoNodeAgainstTheOthers(t *testing.T) {
 
 func TestAClientSendsNothingToARetiredMachinesKey(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "retired-key") {
+	if knownbug.Open(t, "retired-key", "took the retired key") {
 		return
 	}
 	c := startSecure(t, localcluster.Config{Nodes: 4})

@@ -57,7 +57,7 @@ func TestALogOnEtcdLeavesARaftLeaderWhoseUplinkIsSlow(t *testing.T) {
 
 // An entry takes the leader 1.4 s to send, which is about as long as a loglet may stall, and longer than a leader waits before it resigns.
 func TestALogOnEtcdTakesLargeEntriesThoughEveryLinkIsSlow(t *testing.T) {
-	if knownbug.Sometimes(t, "slow-links-stall-log") {
+	if knownbug.Sometimes(t, "slow-links-stall-log", "an append over slow links") {
 		return
 	}
 	c := startCuttable(t, 5, "--repair-after", "1h")
@@ -70,13 +70,13 @@ func TestALogOnEtcdTakesLargeEntriesThoughEveryLinkIsSlow(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), maxOutage)
 		_, err := log.Append(ctx, make([]byte, 900_000))
 		cancel()
-		require.NoError(t, err)
+		require.NoError(t, err, "an append over slow links")
 	}
 }
 
 // The log must leave its sequencer and the protocol its leader, one after the other.
 func TestALogOnEtcdLeavesBothASequencerAndARaftLeaderWhoseUplinksAreSlow(t *testing.T) {
-	if knownbug.Sometimes(t, "slow-links-stall-log") {
+	if knownbug.Sometimes(t, "slow-links-stall-log", "an append over slow links") {
 		return
 	}
 	c := startCuttable(t, 5, "--repair-after", "1h")
@@ -96,7 +96,7 @@ func TestALogOnEtcdLeavesBothASequencerAndARaftLeaderWhoseUplinksAreSlow(t *test
 			ctx, cancel := context.WithTimeout(t.Context(), maxOutage)
 			defer cancel()
 			if _, err := log.Append(ctx, make([]byte, 30_000)); !t.Failed() {
-				assert.NoError(t, err)
+				assert.NoError(t, err, "an append over slow links")
 			}
 		})
 	}

@@ -46,7 +46,7 @@ func TestALogFailsOverWhileEveryDiskIsSlow(t *testing.T) {
 }
 
 func TestALogOnEtcdIsReadWithinSecondsWhileEveryDiskIsSlow(t *testing.T) {
-	if knownbug.Sometimes(t, "etcd-on-slow-disks") {
+	if knownbug.Sometimes(t, "etcd-on-slow-disks", "a read to the tail, on intact disks") {
 		return
 	}
 	c := start(t, localcluster.Config{Nodes: 5, DiskRig: localtest.DiskRig(t), Binary: localtest.PlainBinary(t)})

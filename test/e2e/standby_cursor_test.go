@@ -45,7 +45,7 @@ func TestADeletedStandbysCopierLeavesTheNextStandbysCursor(t *testing.T) {
 
 func TestARestoreOfAStandbysClusterLeavesNoCursorBehind(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "restored-standby-leaves-cursor") {
+	if knownbug.Open(t, "restored-standby-leaves-cursor", "should have 1 item(s), but has 2") {
 		return
 	}
 	east, west := start(t, small), start(t, small)

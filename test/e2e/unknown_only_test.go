@@ -89,7 +89,7 @@ func TestAWriterThatIsCutOffForLongerThanTheWindowGetsItsAnswers(t *testing.T) {
 // Nothing has been trimmed, so the log still has both tokens.
 func TestAWriterThatTheTableHadNoRoomForGetsItsAnswersFromTheLog(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "cut-off-writer-expires") {
+	if knownbug.Open(t, "cut-off-writer-expires", "the log has forgotten this writer") {
 		return
 	}
 	answers := answersAfterALongCut(t, 64<<10, nil)

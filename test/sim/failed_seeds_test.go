@@ -51,11 +51,11 @@ func TestEverySeedThatHasFailed(t *testing.T) {
 			t.Parallel()
 			switch {
 			case failed.Seed == 101914:
-				if knownbug.Sometimes(t, "restore-question-flickers") {
+				if knownbug.Sometimes(t, "restore-question-flickers", "service resumes:", "the repairers did not repair") {
 					return
 				}
 			case failed.Page == "bugs/memo-takes-older-for-damaged.md":
-				if knownbug.Sometimes(t, "memo-takes-older-for-damaged") {
+				if knownbug.Sometimes(t, "memo-takes-older-for-damaged", "service resumes:", "the repairers did not repair") {
 					return
 				}
 			}

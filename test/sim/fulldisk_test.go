@@ -166,7 +166,7 @@ func TestASuccessorDoesNotStandInAtABoundaryThatWasNotPublished(t *testing.T) {
 // The standby has lost its successor with its restart, and the store, which is on those disks too, cannot record another.
 func TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "no-space-stops-reads") {
+	if knownbug.Open(t, "no-space-stops-reads", "its handover fails") {
 		return
 	}
 	tell(t, setting{timed: true}, func(s *scenario) {
@@ -181,7 +181,7 @@ func TestTailChecksOutliveTheSequencerAndItsStandbyOnDisksWithNoByteFree(t *test
 // One node is lost, with no append in flight. Its successor had taken the place of the standby's, and only the store could name another.
 func TestTailChecksOutliveASuccessorThatStandsInOnDisksWithNoByteFree(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "no-space-stops-reads") {
+	if knownbug.Open(t, "no-space-stops-reads", "its handover fails") {
 		return
 	}
 	tell(t, setting{timed: true}, func(s *scenario) {

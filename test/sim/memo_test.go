@@ -65,7 +65,7 @@ func TestOneOlderDiskBesideTwoRebootsNeedsNoOperator(t *testing.T) {
 	for name, memos := range map[string]bool{"without a memo": false, "with a memo": true} {
 		t.Run(name, func(t *testing.T) {
 			if memos {
-				if knownbug.Open(t, "memo-takes-older-for-damaged") {
+				if knownbug.Open(t, "memo-takes-older-for-damaged", "not so that an append has its answer") {
 					return
 				}
 			}

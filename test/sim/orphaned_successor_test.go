@@ -69,7 +69,7 @@ func TestALogFailsOverThoughASwapHasLostItsNewNodes(t *testing.T) {
 // The guards no longer know whether they have voted.
 func TestALogFailsOverThoughASwapHasLostItsNewNodesAndItsGuardsRestart(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "successor-lost-in-swap") {
+	if knownbug.Open(t, "successor-lost-in-swap", "not so that the log takes an append") {
 		return
 	}
 	tell(t, setting{nodes: 7}, func(s *scenario) {

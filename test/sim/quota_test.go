@@ -27,7 +27,7 @@ func TestALogThatFillsTheDisksStopsNoOtherByDefault(t *testing.T) {
 
 func TestALogThatFillsTheDisksStopsNoOtherOfFiveReplicas(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "appender-fills-disks") {
+	if knownbug.Open(t, "appender-fills-disks", "the other log takes no append") {
 		return
 	}
 	fillBesideAnotherLog(t, 5, func(*scenario) {})

@@ -9,7 +9,7 @@ import (
 
 func TestTwoIntactNodesOfThreeServeThoughOneHasRestarted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "restart-beside-dead-node") {
+	if knownbug.Open(t, "restart-beside-dead-node", "not so that an append has its answer") {
 		return
 	}
 	tell(t, setting{}, func(s *scenario) {

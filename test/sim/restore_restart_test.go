@@ -17,7 +17,7 @@ func TestARestoreWithoutOneOfFiveMachinesGoesOnThoughAnotherRestarts(t *testing.
 
 func TestARestoreWithoutOneOfFiveMachinesGoesOnThoughItIsRepeated(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "restart-in-restore-needs-vouch") {
+	if knownbug.Open(t, "restart-in-restore-needs-vouch", "cannot be told from an older copy") {
 		return
 	}
 	interruptARestoreOfFourOfFive(t, func(s *scenario) {

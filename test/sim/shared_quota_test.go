@@ -58,7 +58,7 @@ func TestTrimsGiveRoomBackToLogsThatFilledAQuotaInTurn(t *testing.T) {
 
 func TestTrimsGiveRoomBackOnDisksThatOpenSegmentsHaveFilled(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "shared-quota-never-frees") {
+	if knownbug.Open(t, "shared-quota-never-frees", "not so that a third of the room") {
 		return
 	}
 	tell(t, setting{nodes: 3, busy: true, large: true}, func(s *scenario) {

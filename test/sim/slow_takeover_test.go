@@ -46,7 +46,7 @@ func TestAStandbyWhoseLinkIsSlowLeavesATakeoverToTheOthers(t *testing.T) {
 // The seal's batches wait behind the appends that were queued for the slow replica, which take it over 15 s.
 func TestATakeoverIsPromptThoughAReplicaThatItNeedsHasASlowLink(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "slow-links-stall-log") {
+	if knownbug.Open(t, "slow-links-stall-log", "not so that an append has its answer") {
 		return
 	}
 	tell(t, setting{nodes: 5, large: true, busy: true}, func(s *scenario) { s.failsOverBeside(s.n2) })

@@ -118,7 +118,7 @@ func TestANewMachineKeepsNoCountOfARival(t *testing.T) {
 
 // c speaks to d before it has met a node that shows it for a rival.
 func TestANewMachineKeepsNoCountOfARivalThatItHeardBeforeItsOwnRestart(t *testing.T) {
-	if knownbug.Open(t, "rehearsal-refutes-live-disks") {
+	if knownbug.Open(t, "rehearsal-refutes-live-disks", "Should be false") {
 		return
 	}
 	restoreBesideARivalAndThenWithout(t, func(w *world) {

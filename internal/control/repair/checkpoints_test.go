@@ -30,7 +30,7 @@ func (r *rig) createWithLargeCheckpoints(limit uint64) {
 }
 
 func TestALimitOnSizeBoundsAQuietLogThatIsHandedOverOften(t *testing.T) {
-	if knownbug.Open(t, "checkpoints-pass-retention") {
+	if knownbug.Open(t, "checkpoints-pass-retention", "is not less than or equal to") {
 		return
 	}
 	scenario(t, repair.Options{}, nodes(3), func(r *rig) {

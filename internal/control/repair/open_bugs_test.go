@@ -11,7 +11,7 @@ import (
 )
 
 func TestARestoreWithNoManifestRemembersTheGarbageInAnArchiveThatItsLogHasLeft(t *testing.T) {
-	if knownbug.Open(t, "archives-leave-space") {
+	if knownbug.Open(t, "archives-leave-space", "nothing will delete the objects") {
 		return
 	}
 	scenario(t, repair.Options{ArchiveDeleteAfter: time.Hour}, nodes(5), func(r *rig) {

@@ -300,7 +300,7 @@ func TestARequestThatCostsFarMoreThanItsSizeDoesNotWaitAsLongAgain(t *testing.T)
 // The log takes 120 entries a second at this node. Each of 600 writers has five waiting, and sends them as one request,
 // again whenever that is refused, as clients do that take no notice of a crowded node. One entry from each in turn would answer them all in 5 s.
 func TestAWriterThatRetriesHasAnAnswerWithinSecondsInADeepOverload(t *testing.T) {
-	if knownbug.Open(t, "request-waits-unread") {
+	if knownbug.Open(t, "request-waits-unread", "is not less than") {
 		return
 	}
 	const request = 5 * 8 << 10

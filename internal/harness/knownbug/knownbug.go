@@ -1,9 +1,10 @@
 // Package knownbug marks the tests of open bugs as expected to fail.
 //
-// A marked test still runs, in a process of its own. The mark names the bug's file in journal/bugs, and goes first,
-// or after t.Parallel:
+// A marked test still runs, in a process of its own. The mark names the bug's file in journal/bugs,
+// and some words of the failure that the bug causes. Any other failure, such as one of the set-up,
+// fails the test. The mark goes first, or after t.Parallel:
 //
-//	if knownbug.Open(t, "endless-roll") {
+//	if knownbug.Open(t, "endless-roll", "the log still rolls") {
 //		return
 //	}
 //
@@ -16,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,26 +25,30 @@ import (
 
 // Open runs a test that fails for as long as the bug is open. If it passes, t fails, so that the mark is taken off.
 // The caller returns at once if the result is true.
-func Open(t *testing.T, bug string) bool {
+func Open(t *testing.T, bug, failure string) bool {
 	t.Helper()
-	return mark(t, bug, true)
+	return mark(t, bug, []string{failure}, true)
 }
 
 // Sometimes is [Open] for a test that shows its bug only if it wins a race, or on some machines. It only reports what it saw.
-func Sometimes(t *testing.T, bug string) bool {
+// Such a bug may show in more than one way.
+func Sometimes(t *testing.T, bug, failure string, or ...string) bool {
 	t.Helper()
-	return mark(t, bug, false)
+	return mark(t, bug, append(or, failure), false)
 }
 
-func mark(t *testing.T, bug string, always bool) bool {
+func mark(t *testing.T, bug string, failures []string, always bool) bool {
 	t.Helper()
 	if os.Getenv("KNOWN_BUGS") == "fail" {
 		return false
 	}
 	file := "journal/bugs/" + bug + ".md"
 	output, err := rerun(t)
+	failed := err != nil && has(output, "FAIL", t)
 	switch {
-	case err != nil && has(output, "FAIL", t):
+	case failed && !slices.ContainsFunc(failures, func(words string) bool { return strings.Contains(output, words) }):
+		t.Errorf("the test of %s failed without saying %q, so for another reason\n%s", file, failures, indent(output))
+	case failed:
 		report(t, "expected to fail, and did", file)
 		t.Log(indent(output))
 	case has(output, "SKIP", t):

@@ -15,25 +15,28 @@ import (
 func TestAMarkPassesOnlyWhatItExpects(t *testing.T) {
 	if subject := os.Getenv("KNOWNBUG_SUBJECT"); subject != "" {
 		kind, outcome, _ := strings.Cut(subject, " ")
-		mark := map[string]func(*testing.T, string) bool{"open": knownbug.Open, "sometimes": knownbug.Sometimes}[kind]
-		if mark(t, "example") {
+		if kind == "open" && knownbug.Open(t, "example", "the bug") || kind == "sometimes" && knownbug.Sometimes(t, "example", "its twin", "the bug") {
 			return
 		}
 		switch outcome {
 		case "fails":
 			t.Fatal("the bug")
+		case "stumbles":
+			t.Fatal("the set-up")
 		case "dies":
 			os.Exit(3)
 		}
 		return
 	}
 	for subject, want := range map[string]string{
-		"open fails":       "expected to fail, and did",
-		"open passes":      "",
-		"open dies":        "",
-		"sometimes fails":  "expected to fail, and did",
-		"sometimes passes": "expected to fail, but passed this time",
-		"sometimes dies":   "",
+		"open fails":         "expected to fail, and did",
+		"open stumbles":      "",
+		"sometimes stumbles": "",
+		"open passes":        "",
+		"open dies":          "",
+		"sometimes fails":    "expected to fail, and did",
+		"sometimes passes":   "expected to fail, but passed this time",
+		"sometimes dies":     "",
 	} {
 		report := filepath.Join(t.TempDir(), "report")
 		cmd := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")

@@ -134,7 +134,7 @@ func TestAMemberKeepsLargeEntriesOnlyUpToAShareOfItsMemory(t *testing.T) {
 
 func TestALeaderKeepsWhatIsAppendedWhileItSendsItsDatabase(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "etcd-overload-memory") {
+	if knownbug.Sometimes(t, "etcd-overload-memory", "will need the database again") {
 		return
 	}
 	const memory, entryBytes, written = 32 << 20, 64 << 10, 18 << 20

@@ -157,7 +157,7 @@ func TestMostNodesGoOnWithoutTheStoreAndARevocationWaitsForThem(t *testing.T) {
 
 // They cannot tell that from a store and two nodes that are down, which must stop no append.
 func TestHalfOfTheNodesThatAreCutOffTogetherStopAcceptingARevokedToken(t *testing.T) {
-	if knownbug.Open(t, "revoked-token-at-cut-off-node") {
+	if knownbug.Open(t, "revoked-token-at-cut-off-node", `expected: map[string]bool{"c":true, "d":true}`) {
 		return
 	}
 	scenario(t, func(s *stage) {
