@@ -110,3 +110,32 @@ func TestClocksThatAreAllAheadDeleteNoValidAccessToken(t *testing.T) {
 		require.Contains(t, r.store.Keys(), "access/tokens/long")
 	})
 }
+
+// Release 0.2.1 drops a stopwatch whenever it changes the chain. Each start then has the same reading.
+func TestANodeThatMissesARestartOfTheStopwatchMeasuresAnew(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(3), func(r *rig) {
+		r.create(chain.Layout{}, "n1")
+		r.grow(1, 2)
+		r.await("the stopwatch has started", func() bool { return r.chain().Stopwatch.Started() })
+		dropAndStart := func() {
+			require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
+				change := &chain.Change{Head: c.Head}
+				change.Head.Stopwatch = chain.Stopwatch{}
+				return change, nil
+			}))
+			require.NoError(t, r.log().Update(r.Task, func(c *chain.Chain) (*chain.Change, error) {
+				return c.SetDate(c.Open().Number, r.Now(), 0, 0), nil
+			}))
+		}
+		dropAndStart()
+		r.Sleep(30 * time.Second)
+
+		away, dropped := r.nodes["n2"], r.Now()
+		away.port.Deaf, r.isolated = true, "n2"
+		dropAndStart()
+		c, err := away.Store.Refresh(r.Task, "log")
+		require.NoError(t, err)
+		require.Equal(t, r.chain().Version, c.Version)
+		require.LessOrEqual(t, away.Repairer.Elapsed(c), r.Since(dropped))
+	})
+}

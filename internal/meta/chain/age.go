@@ -23,6 +23,9 @@ type Stopwatch struct {
 	// have been sealed for as long as those say when the stopwatch began, at the date Began.
 	From  uint64    `json:"from,omitempty"`
 	Began time.Time `json:"began"`
+	// ID tells this start from an earlier one, whose other fields may all be the same. A node
+	// whose mirror skips the step between would otherwise go on measuring from the first.
+	ID int64 `json:"id,omitempty"`
 }
 
 // Started reports whether the stopwatch runs. Until then no segment has an age.
@@ -30,7 +33,7 @@ func (w Stopwatch) Started() bool { return w.Elapsed > 0 }
 
 // Equal reports whether two stopwatches are the same one, at the same reading.
 func (w Stopwatch) Equal(other Stopwatch) bool {
-	return w.Elapsed == other.Elapsed && w.From == other.From && w.Began.Equal(other.Began)
+	return w.ID == other.ID && w.Elapsed == other.Elapsed && w.From == other.From && w.Began.Equal(other.Began)
 }
 
 // Age is how long a segment had been sealed when the stopwatch had a reading, or less.
@@ -106,6 +109,7 @@ func (c *Chain) SetDate(below uint64, date time.Time, elapsed time.Duration, che
 	}
 	w := &change.Head.Stopwatch
 	if !c.Stopwatch.Started() {
+		w.ID = c.Version
 		// It begins at the last date if that is earlier, since the clocks may have jumped ahead meanwhile.
 		if w.From, w.Began = undated, date; !previous.IsZero() && previous.Before(date) {
 			w.Began = previous
