@@ -33,22 +33,23 @@ const promotion = 0
 func Branched(earlier *Head, restores []uint64, current bool) []Branch {
 	branches := earlier.Branches
 	if n := len(branches); n > 0 && earlier.isLatest(branches[n-1].Restore) {
-		branches = append(withLate(branches[:n-1], earlier.Restores[:len(earlier.Restores)-1]), branches[n-1])
+		standby := branches[0] == Branch{Restore: promotion} // None of its branches has begun.
+		branches = append(withEach(branches[:n-1], earlier.Restores[:len(earlier.Restores)-1], !standby), branches[n-1])
 	}
 	past, latest := restores[:len(restores)-1], restores[len(restores)-1]
 	branches = slices.DeleteFunc(slices.Clone(branches), func(b Branch) bool { return b.Restore != promotion && !slices.Contains(past, b.Restore) })
 	for i := len(branches) - 1; !current && i >= 0 && branches[i].From == nil && branches[i].Restore != promotion; i-- {
 		branches[i].Late = true
 	}
-	return append(withLate(branches, past), Branch{Restore: latest})
+	return append(withEach(branches, past, true), Branch{Restore: latest})
 }
 
-// withLate adds a branch for each of some restores that has none.
-func withLate(branches []Branch, restores []uint64) []Branch {
+// withEach adds a branch for each of some restores that has none.
+func withEach(branches []Branch, restores []uint64, late bool) []Branch {
 	branches = slices.Clone(branches)
 	for _, restore := range restores {
 		if !hasBranch(branches, restore) {
-			branches = append(branches, Branch{Restore: restore, Late: true})
+			branches = append(branches, Branch{Restore: restore, Late: late})
 		}
 	}
 	return branches

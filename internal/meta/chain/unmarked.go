@@ -18,9 +18,20 @@ func (c *Chain) MayHideFork(id uint64, p batch.Position) bool {
 	if n := len(c.Restores); n > 0 && c.marked(id, c.Restores[n-1]) {
 		return false
 	}
+	if c.copiedWithMarks(p) {
+		// Only a promotion that a restore has missed can have put other entries there.
+		return slices.ContainsFunc(c.Branches, func(b Branch) bool { return b.Late && c.marked(id, b.Restore) })
+	}
 	// A branch's marks answer for its own fork, and for all earlier ones.
 	b, later := c.branchBefore(p)
 	return slices.ContainsFunc(later, c.unmarked) || b == nil && c.Left() != nil && *c.Left() < p && c.unmarked(promotion)
+}
+
+// copiedWithMarks reports whether the entry before p came from the log's source, and the log has
+// marked its segments from the first. Release 0.2.1 left such a log no branch for some restores.
+func (c *Chain) copiedWithMarks(p batch.Position) bool {
+	source := c.Open().Source
+	return source != nil && (source.Left == nil || p <= *source.Left) && !c.unmarked(promotion)
 }
 
 // unmarked reports whether no branch of its own begins at a restore, or at the promotion.

@@ -74,3 +74,28 @@ func TestARestoreThatIsRepeatedBeforeTheLogWentOnLeavesNoDoubt(t *testing.T) {
 		require.False(t, refuses(c, markedWith(t, 12), 11))
 	}
 }
+
+// Release 0.2.1 restored a standby twice, and dropped the branch of restore 11, which had not begun.
+func TestARestoreDoesNotForkWhatAStandbyHasCopied(t *testing.T) {
+	twice := Head{Restores: []uint64{11, 12}, Branches: []Branch{{Restore: promotion}, {Restore: 12}}}
+	promoted := Head{Restores: twice.Restores, Branches: []Branch{branchAt(promotion, 40), branchAt(12, 40)}}
+	again := func(h Head, current bool) Head {
+		restores := []uint64{11, 12, 13}
+		return Head{Restores: restores, Branches: Branched(&h, restores, current)}
+	}
+	for name, c := range map[string]*Chain{
+		"a standby":      trimmedChain(t, twice, &Source{}),
+		"restored again": trimmedChain(t, again(twice, true), &Source{}),
+		"promoted":       trimmedChain(t, promoted, (&Source{}).LeftAt(40)),
+	} {
+		for _, id := range []uint64{99, markedWith(t, promotion), markedWith(t, 11), markedWith(t, 12)} {
+			require.False(t, refuses(c, id, 40), "%s, for %x", name, id)
+		}
+	}
+	require.True(t, refuses(trimmedChain(t, promoted, (&Source{}).LeftAt(40)), 99, 41), "beyond the promotion")
+
+	// Restore 13 has only an old record, so the standby may have been promoted after restore 12.
+	c := trimmedChain(t, again(twice, false), &Source{})
+	require.True(t, refuses(c, markedWith(t, 12), 40))
+	require.False(t, refuses(c, 99, 40))
+}
