@@ -112,7 +112,8 @@ bin/switchyard-%:
 upgrade-from = go -C test test ./e2e -v -count 1 -parallel $(PARALLEL) -timeout $(TIMEOUT) -previous $(CURDIR)/bin/switchyard-fcf9d654 \
 	-upgrade-from $(CURDIR)/bin/switchyard-$(1) -earlier-version $(2) -run 'AColdUpgrade|AnOlderBuildIsRefused|$(3)'
 
-upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 bin/switchyard-a9582569 bin/switchyard-fcf9d654 ## Upgrade from the earlier releases, which it builds from git, by way of 0.2.1: cold, under load, and back.
+upgrade-check: bin/switchyard-66ff66f bin/switchyard-110b5a70 bin/switchyard-a9582569 bin/switchyard-fcf9d654 bin/switchyard-94f429be ## Upgrade from the earlier releases, which it builds from git, the oldest by way of 0.2.1: cold, under load, and back.
+	$(call upgrade-from,94f429be,4,AnUpgradeCanBeUndone|ARollingUpgrade|AHalfUpgradedCluster|TheEarlierBuild|MayHaveOlderNodes|IsCompressedOnlyOnce)
 	$(call upgrade-from,fcf9d654,3,AnUpgradeCanBeUndone|ARollingUpgrade|AHalfUpgradedCluster|TheEarlierBuild|ThePreviousBuild|MayHaveOlderNodes|EarlierBuildsStored|OfAnEarlierRelease|IsCompressedOnlyOnce)
 	$(call upgrade-from,a9582569,2,AnOlderRelease|AnUpgradeCanBeUndone|ARollingUpgradeUnderLoad|ARehearsalOfTheEarlierBuild)
 	$(call upgrade-from,110b5a70,1,AnOlderRelease|AnUpgradeCanBeUndone|ARollingUpgrade)

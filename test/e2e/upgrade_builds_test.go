@@ -109,11 +109,16 @@ func startPipe(run command, log string) (finish func()) {
 	}
 }
 
-// Clients of the earlier build work throughout. The nodes and the database's replicas go to this build, back, and forth again, one at a time.
+// Clients of both builds work throughout. The nodes and the database's replicas go to this build, back, and forth again, one at a time.
 func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
 	t.Parallel()
+	earlierBuild(t)
+	onThreeAndFiveNodes(t, upgradeAndUndo)
+}
+
+func upgradeAndUndo(t *testing.T, nodes int) {
 	old, current := earlierBuild(t), localtest.Binary(t)
-	c := start(t, localcluster.Config{Binary: old, Nodes: 5})
+	c := start(t, localcluster.Config{Binary: old, Nodes: nodes})
 	run := c.command(t).of(old)
 	s, replicas := storeEverything(t, c, run)
 	run.ok("log", "create", "busy-archived", "--segment-bytes", "256KiB")
@@ -130,6 +135,12 @@ func TestAnUpgradeCanBeUndoneUnderLoadUntilItIsConfirmed(t *testing.T) {
 		finish := s.Database.startLoad(t, replicas)
 		c.rollToPrevious(t, func() { run.ok("swap", "busy-quorum", "--to", "quorum") })
 		finish()
+	}
+	// The earlier build commits these by its own fast rule, and this build's client meets its nodes.
+	for _, copies := range slices.Compact([]int{3, nodes}) {
+		log := fmt.Sprint("busy-fast-", copies)
+		run.of(back).ok("log", "create", log, "--commit", "fast", "--replicas", fmt.Sprint(copies), "--segment-bytes", "4MiB")
+		pipes = append(pipes, startPipe(run.of(current), log))
 	}
 	for round, binary := range []string{current, back, current} {
 		finish := s.Database.startLoad(t, replicas)

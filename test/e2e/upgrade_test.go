@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +25,24 @@ var (
 // Without -upgrade-from, the old build is this tree's, which tests only the procedure.
 func TestARollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := start(t, localcluster.Config{Binary: cmp.Or(*upgradeFrom, localtest.PlainBinary(t)), Nodes: 5})
+	if *upgradeFrom == "" {
+		upgradeUnderLoad(t, 5)
+	} else {
+		onThreeAndFiveNodes(t, upgradeUnderLoad)
+	}
+}
+
+func onThreeAndFiveNodes(t *testing.T, test func(t *testing.T, nodes int)) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			test(t, nodes)
+		})
+	}
+}
+
+func upgradeUnderLoad(t *testing.T, nodes int) {
+	c := start(t, localcluster.Config{Binary: cmp.Or(*upgradeFrom, localtest.PlainBinary(t)), Nodes: nodes})
 	log := c.createLog(t, "orders", &api.Layout{SegmentBytes: 64 << 10})
 	load := startLoad(t, c.Endpoints(), "orders")
 	c.rollToPrevious(t, load.advance)
