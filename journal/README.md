@@ -425,6 +425,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [Why a restore cannot go on comes and goes in status](bugs/rebuild-failure-comes-and-goes.md) | Found by a test that failed now and then, a misleading status | Fixed |
 | [Overlong hellos can take a gigabyte of a replica's memory](bugs/long-hellos-fill-replica.md) | Found by a test that failed now and then, a broken bound | Fixed |
 | [A lost or trimmed position hides a fork](bugs/gap-hides-fork.md) | Found by a tester, a wrong answer | Fixed |
+| [After an upgrade, a standby that was restored twice says `FORKED` for `TRIMMED`](bugs/upgraded-standby-says-forked.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
 | [A trimmed copy tells a reader of its source of a fork that never was](bugs/trimmed-copy-says-forked.md) | Found by a model testing standbys, a wrong answer | Fixed |
 | [0.2.0 serves wrong entries from a newer archive](bugs/old-build-misreads-archive.md) | Found by a model testing a fix, a wrong answer | Fixed |
 | [A reader at the trim point is told of a fork that never was](bugs/false-fork-at-trim-point.md) | Found by a tester, a wrong answer | Fixed |
@@ -807,6 +808,8 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [A restore of a standby's cluster leaves a cursor at the source](bugs/restored-standby-leaves-cursor.md) | Found by a model testing the operator's tools, a leak | **Open** |
 | [A restore deletes the only intact copy of an archived segment](bugs/restore-deletes-last-intact-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [Clocks that are all wrong for a while trim a whole log](bugs/wrong-clocks-trim-log.md) | Found by a review by a model, a loss | Fixed |
+| [After a half-done upgrade, a limit on age trims young entries](bugs/restarted-stopwatch-runs-ahead.md) | Found by a model testing the operator's tools, a loss | Fixed |
+| [The work on 0.3.0 took cluster version 4 for its own](bugs/version-4-taken-twice.md) | Found by a review by a model, a broken upgrade | Fixed |
 | [`accept-loss` gives up a whole open segment of `striped`](bugs/loss-drops-striped-segment.md) | Found by a review by a model, a loss | Fixed |
 | [One clock that is behind has archived segments deleted at once](bugs/notice-dated-by-wrong-clock.md) | Found by a model testing the core, a broken promise | Fixed |
 | [`accept-loss` gives up entries that are whole in the archive to which they were moving](bugs/loss-ignores-archived-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |

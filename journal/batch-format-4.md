@@ -2,7 +2,7 @@
 
 - **Question.** Compression, tags and Kafka's tokens each need something that format 3 has no room for. What one format serves all three?
 - **Answer.** A batch of records in columns: heads, tags, and then the entries, which may be one zstd frame. A batch that needs none of this stays in format 3.
-- **Status.** Built, except for Kafka's tokens, whose bit is refused: [the gateway did without them](kafka.md). It needs cluster version 4, and archives then have format 7, which 0.2.1 refuses. See also [compression](compression.md).
+- **Status.** Built, except for Kafka's tokens, whose bit is refused: [the gateway did without them](kafka.md). It needs cluster version 5, and archives then have format 7, which 0.2.1 refuses. See also [compression](compression.md).
 
 ## The layout
 

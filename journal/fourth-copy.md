@@ -2,7 +2,7 @@
 
 - **Question.** The default rule, `witnessed`, waits for three fsyncs in series. [`fast`](commit-rule.md) waits for one, and loses entries that `witnessed` keeps. Is there a rule that waits for one and is as safe?
 - **Answer.** Nearly. A fourth node syncs each batch in a small ring, and the remaining nodes hear of it in memory. That loses an entry which `witnessed` keeps only if three disks or more go back and every node fails at once.
-- **Status.** It is the default, as the rule `fast`, from cluster version 4 on. [What it gains](#what-it-gains) has the figures.
+- **Status.** It is the default, as the rule `fast`, from cluster version 5 on. [What it gains](#what-it-gains) has the figures.
 - **Models.** [`spec/fourth.pml`](../spec/fourth.pml) has the interleavings. [`spec/fourth_copy_test.go`](../spec/fourth_copy_test.go) sets the rules side by side under every fault, and `go test ./spec -v` prints its table.
 
 ## Why it takes data

@@ -35,7 +35,7 @@ Four things differ from the prototype, for safety.
 
 - A member that starts without a memo has its partners save its count even if its own machine keeps no memo, since another machine may. So a partner whose disk is dead now counts as down.
 - A partner counts towards the memo's majority only if it still has its membership's data. One that was wiped has lost the counts that would refute.
-- A memo counts only from cluster version 4, because 0.2.1 does not have its start saved.
+- A memo counts only from cluster version 5, because earlier releases do not have their starts saved.
 - Its key has the advertised address, so a move is a reboot.
 
 ## A restart is as safe as a pause

@@ -36,7 +36,7 @@ The table alone (`-bench ManyWriters` in package dedup, which also encodes a bat
 To touch them once, the table would have to run ahead of the commit point. It would then need an undo log for ticks, forgetting and shedding, and a standby could not be given it meanwhile. That would save 0.1 µs, and was not built.
 
 **Columns.** [A submission](../internal/log/sequencer/submitform.go) has fixed-width columns, and leaves out those that are all zeros. Each column has an ID and a size, so tags for each entry, or tokens that span several numbers, are new IDs.
-The method kept its name, since the first byte tells the two forms apart. [One file](../internal/log/sequencer/submitv3.go) speaks the form of 0.2.1 until cluster version 4, and is checked against bytes that 0.2.1 made.
+The method kept its name, since the first byte tells the two forms apart. [One file](../internal/log/sequencer/submitv3.go) speaks the form of 0.2.1 until cluster version 5, and is checked against bytes that 0.2.1 made.
 
 **Unpacking before the loop.** The goroutine that reads a request makes its records and checks them. That adds no hand-off, which is what had made [an encoding thread](busy-loop.md#each-changes-own-gain) lose.
 

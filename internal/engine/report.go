@@ -23,7 +23,7 @@ const tableFullFor = 5 * time.Second
 
 var reportMethod = rpc.Method[reportRequest, nodeReport]{Name: "engine.report"}
 
-// A reportRequest always has both fields set, which only a node of 0.2.1 needs.
+// A reportRequest always has both fields set, which only an older node needs.
 type reportRequest struct{ Brief, Coded bool }
 
 // A nodeReport is what only one node can know, for another's [ClusterStatus].

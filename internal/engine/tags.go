@@ -21,7 +21,7 @@ func (e *Engine) RequireTags(t *loop.Task) error {
 
 // RefuseOldCopier is for a reader that is about to be sent a tag, and has not said that it knows tags.
 //
-// Most such readers may ignore them. But a copier of release 0.2.1 would make a standby or a backup without them, whose shards
+// Most such readers may ignore them. But a copier of an earlier release would make a standby or a backup without them, whose shards
 // would then miss their entries. Its read is like any other, and it shows itself only by the cursor that it sets beforehand.
 func (l Log) RefuseOldCopier(t *loop.Task, principal string) error {
 	store := l.engine.Store

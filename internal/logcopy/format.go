@@ -69,7 +69,7 @@ type manifest struct {
 	Generation uint64 `json:"generation"`
 	Epoch      uint64 `json:"epoch"`
 	Checksum   string `json:"sha256"`
-	// Compressed is set if the log was when the backup began. It is only a default for a restore. The checksum leaves it out, since release 0.2.1 would.
+	// Compressed is set if the log was when the backup began. It is only a default for a restore. The checksum leaves it out, since earlier releases would.
 	Compressed bool `json:"compressed,omitempty"`
 }
 

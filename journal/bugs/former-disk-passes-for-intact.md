@@ -1,6 +1,6 @@
 # A disk that had been replaced is put back, and a restore takes it for intact
 
-Found by a model tracing a seed, a loss. **Fixed.** That holds from cluster version 4 on.
+Found by a model tracing a seed, a loss. **Fixed.** That holds from cluster version 5 on.
 
 - **How it showed.** In seed 60000001127 a node came to a restore with a disk that it had given up two disks earlier, and the restore counted no machine as missing.
   Nothing was lost there, but a scenario then lost an acknowledged entry. The last segment had batches only on that node's later disk and on an absent node.
@@ -21,7 +21,7 @@ Found by a model tracing a seed, a loss. **Fixed.** That holds from cluster vers
   Reading found a fourth. A node's word was dropped if it had missed a restore in which the former disk served, even if it joined after a later restore.
 - **The second fix.** The store counts each node's changes of disk, and the manifests record that count and the store that made it. A disk is replaced if any manifest has a higher count than its own, or any count from a store that it never saw.
   A node that changes its disk joins again: it takes no copies until a majority has recorded the count, so some node of the restore has it. For the fourth case, a manifest names the ancestors of its store.
-  0.2.1 would drop the count when it rewrote a node's record, so counting begins with cluster version 4.
+  0.2.1 would drop the count when it rewrote a node's record, so counting begins with cluster version 5.
   A fifth case survived that: the later disk joined a restored store as the node's first there, so nothing was counted or recorded. So the manifests keep a count and a disk for each store, from the moment that a log may go on in it.
   To record them from the restore's start would have made two nodes that were first tried with blank disks count as lost for good.
   The tests are `TestARestoreDoesNotTakeADiskForIntactThatWasReplacedInAnEarlierRestore`, `TestARestoreDoesNotTakeAFormerDiskForIntactWhenManifestsLag`, `TestALaterDiskTakesNoCopiesUntilAMajorityHasRecordedIt` and `TestAWordFromALaterStoreCountsAgainstAFormerDisk`.

@@ -10,4 +10,4 @@ Found by the suite, a loss. **Fixed.**
   A lease was the alternative. It would have every node write all the time, and the store's interface has none.
 - **Tests.** `TestANodeThatHearsNoOtherAcceptsNoLoss` and `TestNoLossIsAcceptedWhileTheReplicasRunBeyondACut`, in `internal/control/repair`.
 - **Cost.** The first call after a node has gone waits three seconds. Later ones only read the answers.
-- **What no rule can tell.** A node that reaches neither the asker nor the store, or is paused, looks dead. It sets its copies aside when it returns. There is no roll call below cluster version 4.
+- **What no rule can tell.** A node that reaches neither the asker nor the store, or is paused, looks dead. It sets its copies aside when it returns. There is no roll call below cluster version 5.

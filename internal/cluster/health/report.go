@@ -47,7 +47,7 @@ type Report struct {
 	Draining bool
 	// Supports is the highest cluster version that its build supports.
 	Supports version.Version `cbor:",omitempty"`
-	// StrongDigests is always set. A node of 0.2.1 takes a peer without it for one of 0.1.0.
+	// StrongDigests is always set. An older node takes a peer without it for one of 0.1.0.
 	StrongDigests bool `cbor:",omitempty"`
 	// Clock is what its wall clock shows, in nanoseconds since 1970.
 	Clock int64

@@ -95,9 +95,9 @@ type Layout struct {
 	Stripes      int    `json:"stripes,omitempty"`
 	SegmentBytes uint64 `json:"segment_bytes"`
 	Pin          Pin    `json:"pin,omitempty"`
-	// Witnessed is set if an operator has chosen the commit rule [api.CommitWitnessed]. Release 0.2.1 drops it, and has that rule by default.
+	// Witnessed is set if an operator has chosen the commit rule [api.CommitWitnessed]. Earlier releases drop it, and have that rule by default.
 	Witnessed bool `json:"witnessed,omitempty"`
-	// FastCommit is how release 0.2.1 records its own fast rule. It is kept for nodes that go back, and never set anew.
+	// FastCommit is how they record their own fast rule. It is kept for nodes that go back, and never set anew.
 	FastCommit bool `json:"fast_commit,omitempty"`
 	// Compress is set if the sequencer compresses batches. It needs cluster version 5.
 	Compress bool `json:"compress,omitempty"`
