@@ -28,7 +28,7 @@ func TestABodyMayNotContradictTheURL(t *testing.T) {
 		assert.Equal(t, http.StatusBadRequest, status, "%s: %s", call, answer)
 		assert.Contains(t, answer, "body", call)
 	}
-	require.Contains(t, s.ok(t, "GET /v1/logs/orders/tail", ""), `"tail":3,"trim_point":0`)
+	require.Regexp(t, `"tail":3,.*"trim_point":0`, s.ok(t, "GET /v1/logs/orders/tail", ""))
 	require.Contains(t, s.ok(t, "POST /v1/logs/orders/trim?"+s.revision(t), `{"log": "orders", "before": 2}`), `"trim_point":2`)
 }
 

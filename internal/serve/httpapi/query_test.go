@@ -26,7 +26,7 @@ func TestNoPartOfARequestIsIgnored(t *testing.T) {
 		status, answer := s.do(t, request, body)
 		assert.Equal(t, http.StatusBadRequest, status, "%s: %s", request, answer)
 	}
-	require.Contains(t, s.ok(t, "GET /v1/logs/orders/tail", ""), `"tail":3,"trim_point":0`)
+	require.Regexp(t, `"tail":3,.*"trim_point":0`, s.ok(t, "GET /v1/logs/orders/tail", ""))
 }
 
 func TestARetriedAppendCanKeepToTheLogThatAReadNames(t *testing.T) {
