@@ -35,7 +35,7 @@ func (l *Log) Lead(ctx context.Context, announcement []byte) (Term, error) {
 		return Term{}, err
 	}
 	term := Term{Fence: fence + position + 1, Generation: bounds.Generation}
-	if term.Fence < fence {
+	if term.Fence < fence || term.Fence == api.StopFence {
 		return Term{}, api.Errorf(api.Error_INVALID, "the log's fence is too high to be raised: reset it")
 	}
 	if term.Start, err = w.Append(ctx, Batch{Fence: term.Fence, Generation: term.Generation}); err != nil {

@@ -101,3 +101,19 @@ func TestTheNextLogOfANameShutsOutALeaderWhoseResetWasLost(t *testing.T) {
 	c.makeAgain(t, "ledger")
 	require.ErrorIs(t, c.appendFenced(t, "ledger", 1, 7), client.ErrFenced)
 }
+
+func TestTheLogAfterAPromotedStandbyShutsOutTheLeadersOfBoth(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	run, standby := c.command(t), c.client.Log("spare")
+	c.createLog(t, "orders", nil)
+	require.NoError(t, c.appendFenced(t, "orders", 0, 7))
+	keepStandby(t, run, standby, 1)
+	run.ok("log", "promote", "spare", "--yes")
+	term := must(standby.Lead(bounded(t), nil))(t)
+	c.makeAgain(t, "spare")
+
+	require.ErrorIs(t, c.appendFenced(t, "spare", 0, 7), client.ErrFenced)
+	require.ErrorIs(t, c.appendFenced(t, "spare", term.Generation, term.Fence), client.ErrFenced)
+	must(c.client.Log("spare").Lead(bounded(t), nil))(t)
+}

@@ -12,11 +12,13 @@ import (
 // fenceLeftBy returns what a log that is being deleted leaves to the next of its name. The end is that of its
 // open segment, or nil if no seal has found one. A log that cannot be read is deleted all the same.
 func (c *Controller) fenceLeftBy(t *loop.Task, log *chain.Chain, open *chain.Segment, end *batch.Boundary) chain.InheritedFence {
-	if open.Source != nil || c.logs.Store.ClusterVersion() < version.V4 {
+	if c.logs.Store.ClusterVersion() < version.V4 {
 		return log.InheritedFence
 	}
 	inherited := dedup.Inherited(log.InheritedFence)
-	if end != nil && open.AcceptedEnd == nil {
+	if open.Source != nil {
+		return chain.InheritedFence(inherited.AfterCopy(open.Generation, log.SourceCounts.Generation))
+	} else if end != nil && open.AcceptedEnd == nil {
 		if generation, fence, err := c.lastFence(t, open, end.Offset); err == nil {
 			return chain.InheritedFence(inherited.After(generation, fence))
 		}

@@ -73,3 +73,9 @@ func TestARetryOfAFencedAppendFromClusterVersion1GetsItsAnswer(t *testing.T) {
 	require.Equal(t, landed, r.send(inGeneration(1, 5, 1)))
 	require.Equal(t, fenced, r.send(inGeneration(3, 7, 2)))
 }
+
+func TestNoAppendStopsALog(t *testing.T) {
+	r := newRig(DefaultLimits)
+	require.Equal(t, api.Error_FORBIDDEN, r.send(inGeneration(1, api.StopFence, 0)).Code)
+	require.False(t, r.send(inGeneration(2, 0, 0)).Failed())
+}

@@ -12,7 +12,7 @@ type InheritedFence struct {
 }
 
 // FenceInForce returns the inherited fence that applies to the log. A copy has none, since it takes
-// its source's fences and then a generation of its own. It only hands [Head.InheritedFence] on.
+// its source's fences and then a generation of its own. What it leaves is beyond those too.
 func (c *Chain) FenceInForce() InheritedFence {
 	if c.Open().Source != nil {
 		return InheritedFence{}
