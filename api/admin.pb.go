@@ -498,6 +498,8 @@ type LogSummary struct {
 	SwappingTo string `protobuf:"bytes,7,opt,name=swapping_to,json=swappingTo,proto3" json:"swapping_to,omitempty"`
 	// The nodes that it is pinned to, if any.
 	Pinned []string `protobuf:"bytes,20,rep,name=pinned,proto3" json:"pinned,omitempty"`
+	// Present if the log is stopped.
+	Stop *Stop `protobuf:"bytes,21,opt,name=stop,proto3" json:"stop,omitempty"`
 	// Only Status sets this.
 	Status        *LogStatus `protobuf:"bytes,16,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -586,6 +588,13 @@ func (x *LogSummary) GetSwappingTo() string {
 func (x *LogSummary) GetPinned() []string {
 	if x != nil {
 		return x.Pinned
+	}
+	return nil
+}
+
+func (x *LogSummary) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
 	}
 	return nil
 }
@@ -913,7 +922,9 @@ type GetChainResponse struct {
 	// the log has been trimmed, restored or made anew meanwhile, and the earlier pages are to be dropped.
 	NextPageToken *string `protobuf:"bytes,40,opt,name=next_page_token,json=nextPageToken,proto3,oneof" json:"next_page_token,omitempty"`
 	// Present if the request's newest has left some segments out.
-	Older         *SegmentTotals `protobuf:"bytes,41,opt,name=older,proto3" json:"older,omitempty"`
+	Older *SegmentTotals `protobuf:"bytes,41,opt,name=older,proto3" json:"older,omitempty"`
+	// Present if the log is stopped.
+	Stop          *Stop `protobuf:"bytes,42,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1039,13 @@ func (x *GetChainResponse) GetNextPageToken() string {
 func (x *GetChainResponse) GetOlder() *SegmentTotals {
 	if x != nil {
 		return x.Older
+	}
+	return nil
+}
+
+func (x *GetChainResponse) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
 	}
 	return nil
 }
@@ -4251,7 +4269,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"^\n" +
 	"\x10ListLogsResponse\x12-\n" +
 	"\x04logs\x18\x01 \x03(\v2\x19.switchyard.v1.LogSummaryR\x04logs\x12\x1b\n" +
-	"\tmore_logs\x18\x02 \x01(\bR\bmoreLogs\"\xa3\x02\n" +
+	"\tmore_logs\x18\x02 \x01(\bR\bmoreLogs\"\xcc\x02\n" +
 	"\n" +
 	"LogSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -4263,7 +4281,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\x06 \x01(\x04R\vsealedBytes\x12\x1f\n" +
 	"\vswapping_to\x18\a \x01(\tR\n" +
 	"swappingTo\x12\x16\n" +
-	"\x06pinned\x18\x14 \x03(\tR\x06pinned\x120\n" +
+	"\x06pinned\x18\x14 \x03(\tR\x06pinned\x12'\n" +
+	"\x04stop\x18\x15 \x01(\v2\x13.switchyard.v1.StopR\x04stop\x120\n" +
 	"\x06status\x18\x10 \x01(\v2\x18.switchyard.v1.LogStatusR\x06status\"\xaf\x02\n" +
 	"\tLogStatus\x12\x17\n" +
 	"\x04tail\x18\x01 \x01(\x04H\x00R\x04tail\x88\x01\x01\x12,\n" +
@@ -4293,7 +4312,7 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18( \x01(\tH\x00R\tpageToken\x88\x01\x01\x12\x16\n" +
 	"\x06newest\x18) \x01(\rR\x06newestB\r\n" +
-	"\v_page_token\"\xe8\x04\n" +
+	"\v_page_token\"\x91\x05\n" +
 	"\x10GetChainResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -4308,7 +4327,8 @@ const file_switchyard_v1_admin_proto_rawDesc = "" +
 	"\x06pinned\x18\x15 \x03(\tR\x06pinned\x12-\n" +
 	"\x06layout\x18\x1e \x01(\v2\x15.switchyard.v1.LayoutR\x06layout\x12+\n" +
 	"\x0fnext_page_token\x18( \x01(\tH\x00R\rnextPageToken\x88\x01\x01\x122\n" +
-	"\x05older\x18) \x01(\v2\x1c.switchyard.v1.SegmentTotalsR\x05older\x1a:\n" +
+	"\x05older\x18) \x01(\v2\x1c.switchyard.v1.SegmentTotalsR\x05older\x12'\n" +
+	"\x04stop\x18* \x01(\v2\x13.switchyard.v1.StopR\x04stop\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x12\n" +
@@ -4667,8 +4687,9 @@ var file_switchyard_v1_admin_proto_goTypes = []any{
 	nil,                            // 60: switchyard.v1.GetChainResponse.CursorsEntry
 	(*Attempt)(nil),                // 61: switchyard.v1.Attempt
 	(*Source)(nil),                 // 62: switchyard.v1.Source
-	(*durationpb.Duration)(nil),    // 63: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 64: google.protobuf.Timestamp
+	(*Stop)(nil),                   // 63: switchyard.v1.Stop
+	(*durationpb.Duration)(nil),    // 64: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 65: google.protobuf.Timestamp
 }
 var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: switchyard.v1.CreateLogRequest.layout:type_name -> switchyard.v1.Layout
@@ -4676,102 +4697,104 @@ var file_switchyard_v1_admin_proto_depIdxs = []int32{
 	62, // 2: switchyard.v1.CreateLogRequest.source:type_name -> switchyard.v1.Source
 	61, // 3: switchyard.v1.DeleteLogRequest.attempt:type_name -> switchyard.v1.Attempt
 	7,  // 4: switchyard.v1.ListLogsResponse.logs:type_name -> switchyard.v1.LogSummary
-	8,  // 5: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
-	63, // 6: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
-	63, // 7: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
-	0,  // 8: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
-	61, // 9: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
-	14, // 10: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
-	14, // 11: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
-	60, // 12: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
-	35, // 13: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
-	14, // 14: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
-	0,  // 15: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
-	13, // 16: switchyard.v1.GetChainResponse.older:type_name -> switchyard.v1.SegmentTotals
-	64, // 17: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
-	63, // 18: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
-	18, // 19: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
-	7,  // 20: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
-	17, // 21: switchyard.v1.StatusResponse.findings:type_name -> switchyard.v1.Finding
-	63, // 22: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
-	64, // 23: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
-	61, // 24: switchyard.v1.ConfirmUpgradeRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 25: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	63, // 26: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
-	61, // 27: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 28: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
-	31, // 29: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
-	31, // 30: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
-	63, // 31: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
-	63, // 32: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
-	63, // 33: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
-	63, // 34: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
-	35, // 35: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
-	61, // 36: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 37: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 38: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 39: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
-	44, // 40: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
-	61, // 41: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
-	61, // 42: switchyard.v1.SetQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 43: switchyard.v1.SetQuotaResponse.quota:type_name -> switchyard.v1.Quota
-	61, // 44: switchyard.v1.DeleteQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
-	53, // 45: switchyard.v1.ListQuotasResponse.quotas:type_name -> switchyard.v1.Quota
-	1,  // 46: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
-	3,  // 47: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
-	5,  // 48: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
-	9,  // 49: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
-	11, // 50: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
-	15, // 51: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
-	19, // 52: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
-	21, // 53: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
-	23, // 54: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
-	25, // 55: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
-	27, // 56: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
-	29, // 57: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
-	32, // 58: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
-	34, // 59: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
-	36, // 60: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
-	54, // 61: switchyard.v1.Admin.SetQuota:input_type -> switchyard.v1.SetQuotaRequest
-	56, // 62: switchyard.v1.Admin.DeleteQuota:input_type -> switchyard.v1.DeleteQuotaRequest
-	58, // 63: switchyard.v1.Admin.ListQuotas:input_type -> switchyard.v1.ListQuotasRequest
-	51, // 64: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
-	45, // 65: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
-	47, // 66: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
-	49, // 67: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
-	38, // 68: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
-	40, // 69: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
-	42, // 70: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
-	2,  // 71: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
-	4,  // 72: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
-	6,  // 73: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
-	10, // 74: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
-	12, // 75: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
-	16, // 76: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
-	20, // 77: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
-	22, // 78: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
-	24, // 79: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
-	26, // 80: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
-	28, // 81: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
-	30, // 82: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
-	33, // 83: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
-	33, // 84: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
-	37, // 85: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
-	55, // 86: switchyard.v1.Admin.SetQuota:output_type -> switchyard.v1.SetQuotaResponse
-	57, // 87: switchyard.v1.Admin.DeleteQuota:output_type -> switchyard.v1.DeleteQuotaResponse
-	59, // 88: switchyard.v1.Admin.ListQuotas:output_type -> switchyard.v1.ListQuotasResponse
-	52, // 89: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
-	46, // 90: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
-	48, // 91: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
-	50, // 92: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
-	39, // 93: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
-	41, // 94: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
-	43, // 95: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
-	71, // [71:96] is the sub-list for method output_type
-	46, // [46:71] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	63, // 5: switchyard.v1.LogSummary.stop:type_name -> switchyard.v1.Stop
+	8,  // 6: switchyard.v1.LogSummary.status:type_name -> switchyard.v1.LogStatus
+	64, // 7: switchyard.v1.LogStatus.latency_p50:type_name -> google.protobuf.Duration
+	64, // 8: switchyard.v1.LogStatus.latency_p99:type_name -> google.protobuf.Duration
+	0,  // 9: switchyard.v1.SwapRequest.layout:type_name -> switchyard.v1.Layout
+	61, // 10: switchyard.v1.SwapRequest.attempt:type_name -> switchyard.v1.Attempt
+	14, // 11: switchyard.v1.SwapResponse.segment:type_name -> switchyard.v1.Segment
+	14, // 12: switchyard.v1.GetChainResponse.segments:type_name -> switchyard.v1.Segment
+	60, // 13: switchyard.v1.GetChainResponse.cursors:type_name -> switchyard.v1.GetChainResponse.CursorsEntry
+	35, // 14: switchyard.v1.GetChainResponse.policy:type_name -> switchyard.v1.Policy
+	14, // 15: switchyard.v1.GetChainResponse.successor:type_name -> switchyard.v1.Segment
+	0,  // 16: switchyard.v1.GetChainResponse.layout:type_name -> switchyard.v1.Layout
+	13, // 17: switchyard.v1.GetChainResponse.older:type_name -> switchyard.v1.SegmentTotals
+	63, // 18: switchyard.v1.GetChainResponse.stop:type_name -> switchyard.v1.Stop
+	65, // 19: switchyard.v1.Segment.opened:type_name -> google.protobuf.Timestamp
+	64, // 20: switchyard.v1.Segment.pause:type_name -> google.protobuf.Duration
+	18, // 21: switchyard.v1.StatusResponse.nodes:type_name -> switchyard.v1.NodeStatus
+	7,  // 22: switchyard.v1.StatusResponse.logs:type_name -> switchyard.v1.LogSummary
+	17, // 23: switchyard.v1.StatusResponse.findings:type_name -> switchyard.v1.Finding
+	64, // 24: switchyard.v1.NodeStatus.fsync:type_name -> google.protobuf.Duration
+	65, // 25: switchyard.v1.NodeStatus.drained_until:type_name -> google.protobuf.Timestamp
+	61, // 26: switchyard.v1.ConfirmUpgradeRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 27: switchyard.v1.RetireNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	64, // 28: switchyard.v1.DrainNodeRequest.duration:type_name -> google.protobuf.Duration
+	61, // 29: switchyard.v1.DrainNodeRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 30: switchyard.v1.MoveSegmentsRequest.attempt:type_name -> switchyard.v1.Attempt
+	31, // 31: switchyard.v1.MoveSegmentsResponse.move:type_name -> switchyard.v1.Move
+	31, // 32: switchyard.v1.GetProgressRequest.move:type_name -> switchyard.v1.Move
+	64, // 33: switchyard.v1.Policy.retain_age:type_name -> google.protobuf.Duration
+	64, // 34: switchyard.v1.Policy.cursor_age:type_name -> google.protobuf.Duration
+	64, // 35: switchyard.v1.Policy.archive_after:type_name -> google.protobuf.Duration
+	64, // 36: switchyard.v1.Policy.dedup_window:type_name -> google.protobuf.Duration
+	35, // 37: switchyard.v1.SetPolicyRequest.policy:type_name -> switchyard.v1.Policy
+	61, // 38: switchyard.v1.SetPolicyRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 39: switchyard.v1.ConfirmLogRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 40: switchyard.v1.TakeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 41: switchyard.v1.PurgeArchivesRequest.attempt:type_name -> switchyard.v1.Attempt
+	44, // 42: switchyard.v1.ListGivenUpResponse.items:type_name -> switchyard.v1.GivenUp
+	61, // 43: switchyard.v1.AcceptLossRequest.attempt:type_name -> switchyard.v1.Attempt
+	61, // 44: switchyard.v1.SetQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 45: switchyard.v1.SetQuotaResponse.quota:type_name -> switchyard.v1.Quota
+	61, // 46: switchyard.v1.DeleteQuotaRequest.attempt:type_name -> switchyard.v1.Attempt
+	53, // 47: switchyard.v1.ListQuotasResponse.quotas:type_name -> switchyard.v1.Quota
+	1,  // 48: switchyard.v1.Admin.CreateLog:input_type -> switchyard.v1.CreateLogRequest
+	3,  // 49: switchyard.v1.Admin.DeleteLog:input_type -> switchyard.v1.DeleteLogRequest
+	5,  // 50: switchyard.v1.Admin.ListLogs:input_type -> switchyard.v1.ListLogsRequest
+	9,  // 51: switchyard.v1.Admin.Swap:input_type -> switchyard.v1.SwapRequest
+	11, // 52: switchyard.v1.Admin.GetChain:input_type -> switchyard.v1.GetChainRequest
+	15, // 53: switchyard.v1.Admin.Status:input_type -> switchyard.v1.StatusRequest
+	19, // 54: switchyard.v1.Admin.ConfirmUpgrade:input_type -> switchyard.v1.ConfirmUpgradeRequest
+	21, // 55: switchyard.v1.Admin.VouchNode:input_type -> switchyard.v1.VouchNodeRequest
+	23, // 56: switchyard.v1.Admin.BackupMetadata:input_type -> switchyard.v1.BackupMetadataRequest
+	25, // 57: switchyard.v1.Admin.RetireNode:input_type -> switchyard.v1.RetireNodeRequest
+	27, // 58: switchyard.v1.Admin.DrainNode:input_type -> switchyard.v1.DrainNodeRequest
+	29, // 59: switchyard.v1.Admin.MoveSegments:input_type -> switchyard.v1.MoveSegmentsRequest
+	32, // 60: switchyard.v1.Admin.GetProgress:input_type -> switchyard.v1.GetProgressRequest
+	34, // 61: switchyard.v1.Admin.GetRedundancy:input_type -> switchyard.v1.GetRedundancyRequest
+	36, // 62: switchyard.v1.Admin.SetPolicy:input_type -> switchyard.v1.SetPolicyRequest
+	54, // 63: switchyard.v1.Admin.SetQuota:input_type -> switchyard.v1.SetQuotaRequest
+	56, // 64: switchyard.v1.Admin.DeleteQuota:input_type -> switchyard.v1.DeleteQuotaRequest
+	58, // 65: switchyard.v1.Admin.ListQuotas:input_type -> switchyard.v1.ListQuotasRequest
+	51, // 66: switchyard.v1.Admin.AcceptLoss:input_type -> switchyard.v1.AcceptLossRequest
+	45, // 67: switchyard.v1.Admin.ListGivenUp:input_type -> switchyard.v1.ListGivenUpRequest
+	47, // 68: switchyard.v1.Admin.SaveGivenUp:input_type -> switchyard.v1.SaveGivenUpRequest
+	49, // 69: switchyard.v1.Admin.PurgeGivenUp:input_type -> switchyard.v1.PurgeGivenUpRequest
+	38, // 70: switchyard.v1.Admin.ConfirmLog:input_type -> switchyard.v1.ConfirmLogRequest
+	40, // 71: switchyard.v1.Admin.TakeArchives:input_type -> switchyard.v1.TakeArchivesRequest
+	42, // 72: switchyard.v1.Admin.PurgeArchives:input_type -> switchyard.v1.PurgeArchivesRequest
+	2,  // 73: switchyard.v1.Admin.CreateLog:output_type -> switchyard.v1.CreateLogResponse
+	4,  // 74: switchyard.v1.Admin.DeleteLog:output_type -> switchyard.v1.DeleteLogResponse
+	6,  // 75: switchyard.v1.Admin.ListLogs:output_type -> switchyard.v1.ListLogsResponse
+	10, // 76: switchyard.v1.Admin.Swap:output_type -> switchyard.v1.SwapResponse
+	12, // 77: switchyard.v1.Admin.GetChain:output_type -> switchyard.v1.GetChainResponse
+	16, // 78: switchyard.v1.Admin.Status:output_type -> switchyard.v1.StatusResponse
+	20, // 79: switchyard.v1.Admin.ConfirmUpgrade:output_type -> switchyard.v1.ConfirmUpgradeResponse
+	22, // 80: switchyard.v1.Admin.VouchNode:output_type -> switchyard.v1.VouchNodeResponse
+	24, // 81: switchyard.v1.Admin.BackupMetadata:output_type -> switchyard.v1.BackupMetadataResponse
+	26, // 82: switchyard.v1.Admin.RetireNode:output_type -> switchyard.v1.RetireNodeResponse
+	28, // 83: switchyard.v1.Admin.DrainNode:output_type -> switchyard.v1.DrainNodeResponse
+	30, // 84: switchyard.v1.Admin.MoveSegments:output_type -> switchyard.v1.MoveSegmentsResponse
+	33, // 85: switchyard.v1.Admin.GetProgress:output_type -> switchyard.v1.Progress
+	33, // 86: switchyard.v1.Admin.GetRedundancy:output_type -> switchyard.v1.Progress
+	37, // 87: switchyard.v1.Admin.SetPolicy:output_type -> switchyard.v1.SetPolicyResponse
+	55, // 88: switchyard.v1.Admin.SetQuota:output_type -> switchyard.v1.SetQuotaResponse
+	57, // 89: switchyard.v1.Admin.DeleteQuota:output_type -> switchyard.v1.DeleteQuotaResponse
+	59, // 90: switchyard.v1.Admin.ListQuotas:output_type -> switchyard.v1.ListQuotasResponse
+	52, // 91: switchyard.v1.Admin.AcceptLoss:output_type -> switchyard.v1.AcceptLossResponse
+	46, // 92: switchyard.v1.Admin.ListGivenUp:output_type -> switchyard.v1.ListGivenUpResponse
+	48, // 93: switchyard.v1.Admin.SaveGivenUp:output_type -> switchyard.v1.SaveGivenUpResponse
+	50, // 94: switchyard.v1.Admin.PurgeGivenUp:output_type -> switchyard.v1.PurgeGivenUpResponse
+	39, // 95: switchyard.v1.Admin.ConfirmLog:output_type -> switchyard.v1.ConfirmLogResponse
+	41, // 96: switchyard.v1.Admin.TakeArchives:output_type -> switchyard.v1.TakeArchivesResponse
+	43, // 97: switchyard.v1.Admin.PurgeArchives:output_type -> switchyard.v1.PurgeArchivesResponse
+	73, // [73:98] is the sub-list for method output_type
+	48, // [48:73] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_admin_proto_init() }

@@ -163,7 +163,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{40, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // A Writer is a source of appends whose retries land at most once. A token is a
@@ -261,7 +261,7 @@ type Batch struct {
 	// Append only if this is the tail.
 	ExpectTail *uint64 `protobuf:"varint,3,opt,name=expect_tail,json=expectTail,proto3,oneof" json:"expect_tail,omitempty"`
 	// Append only if this is at least the log's fence, and raise the fence to it.
-	// A log's fence starts at 0. Raising it takes the fence grant.
+	// A log's fence starts at 0. Raising it takes the fence grant, and no batch raises it to 2^64 - 1.
 	Fence uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Append only if this is the fence's generation; see ResetFence. A batch with a
 	// fence above 0 that names none is of generation 0.
@@ -2556,6 +2556,9 @@ type ResetFenceRequest struct {
 	Fence uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// See Identify.
 	LogId uint64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// With a stop: the log that is to take this one's place. If the log has another heir, the call fails with
+	// SUPERSEDED. A reset that is no stop clears the heir. This needs cluster version 5.
+	Heir *Heir `protobuf:"bytes,5,opt,name=heir,proto3" json:"heir,omitempty"`
 	// Without it, a copy of a request that was refused for a future generation may be carried out when that begins.
 	Attempt       *Attempt `protobuf:"bytes,20,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2620,6 +2623,13 @@ func (x *ResetFenceRequest) GetLogId() uint64 {
 	return 0
 }
 
+func (x *ResetFenceRequest) GetHeir() *Heir {
+	if x != nil {
+		return x.Heir
+	}
+	return nil
+}
+
 func (x *ResetFenceRequest) GetAttempt() *Attempt {
 	if x != nil {
 		return x.Attempt
@@ -2627,17 +2637,127 @@ func (x *ResetFenceRequest) GetAttempt() *Attempt {
 	return nil
 }
 
+// An Heir is the one log that takes a stopped log's place.
+type Heir struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As a tail check of that log gives them. With no log_id, no standby counts as the heir.
+	ClusterId     string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Log           string `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
+	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heir) Reset() {
+	*x = Heir{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heir) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heir) ProtoMessage() {}
+
+func (x *Heir) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heir.ProtoReflect.Descriptor instead.
+func (*Heir) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Heir) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Heir) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *Heir) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+// A Stop is the record that a log is stopped. It is kept from cluster version 5 on.
+type Stop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if none has been named.
+	Heir          *Heir `protobuf:"bytes,1,opt,name=heir,proto3" json:"heir,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Stop) GetHeir() *Heir {
+	if x != nil {
+		return x.Heir
+	}
+	return nil
+}
+
 type ResetFenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The generation that the log is in now.
-	Generation    uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The log is stopped in that generation, and has the request's heir. If not, another reset has come between.
+	HasHeir       bool `protobuf:"varint,2,opt,name=has_heir,json=hasHeir,proto3" json:"has_heir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResetFenceResponse) Reset() {
 	*x = ResetFenceResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	mi := &file_switchyard_v1_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2769,7 @@ func (x *ResetFenceResponse) String() string {
 func (*ResetFenceResponse) ProtoMessage() {}
 
 func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[28]
+	mi := &file_switchyard_v1_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2782,7 @@ func (x *ResetFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetFenceResponse.ProtoReflect.Descriptor instead.
 func (*ResetFenceResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{28}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResetFenceResponse) GetGeneration() uint64 {
@@ -2670,6 +2790,13 @@ func (x *ResetFenceResponse) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *ResetFenceResponse) GetHasHeir() bool {
+	if x != nil {
+		return x.HasHeir
+	}
+	return false
 }
 
 type IdentifyRequest struct {
@@ -2681,7 +2808,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	mi := &file_switchyard_v1_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2820,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[29]
+	mi := &file_switchyard_v1_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2833,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{29}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *IdentifyRequest) GetLog() string {
@@ -2733,7 +2860,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[30]
+	mi := &file_switchyard_v1_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2872,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[30]
+	mi := &file_switchyard_v1_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2885,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{30}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *IdentifyResponse) GetLogId() uint64 {
@@ -2797,7 +2924,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[31]
+	mi := &file_switchyard_v1_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2936,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[31]
+	mi := &file_switchyard_v1_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2949,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{31}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{33}
 }
 
 type GetRevisionResponse struct {
@@ -2841,7 +2968,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[32]
+	mi := &file_switchyard_v1_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2980,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[32]
+	mi := &file_switchyard_v1_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2993,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{32}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetRevisionResponse) GetRevision() uint64 {
@@ -2916,7 +3043,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[33]
+	mi := &file_switchyard_v1_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3055,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[33]
+	mi := &file_switchyard_v1_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3068,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{33}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Attempt) GetRevision() uint64 {
@@ -2980,7 +3107,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[34]
+	mi := &file_switchyard_v1_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3119,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[34]
+	mi := &file_switchyard_v1_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3132,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{34}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TrimRequest) GetLog() string {
@@ -3054,7 +3181,7 @@ type TrimResponse struct {
 
 func (x *TrimResponse) Reset() {
 	*x = TrimResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[35]
+	mi := &file_switchyard_v1_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3193,7 @@ func (x *TrimResponse) String() string {
 func (*TrimResponse) ProtoMessage() {}
 
 func (x *TrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[35]
+	mi := &file_switchyard_v1_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3206,7 @@ func (x *TrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimResponse.ProtoReflect.Descriptor instead.
 func (*TrimResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{35}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TrimResponse) GetTrimPoint() uint64 {
@@ -3106,7 +3233,7 @@ type SetCursorRequest struct {
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[36]
+	mi := &file_switchyard_v1_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3245,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[36]
+	mi := &file_switchyard_v1_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3258,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{36}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -3184,7 +3311,7 @@ type SetCursorResponse struct {
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[37]
+	mi := &file_switchyard_v1_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3323,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[37]
+	mi := &file_switchyard_v1_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3336,7 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{37}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{39}
 }
 
 type DeleteCursorRequest struct {
@@ -3225,7 +3352,7 @@ type DeleteCursorRequest struct {
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[38]
+	mi := &file_switchyard_v1_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3364,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[38]
+	mi := &file_switchyard_v1_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3377,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{38}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -3289,7 +3416,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[39]
+	mi := &file_switchyard_v1_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3428,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[39]
+	mi := &file_switchyard_v1_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3441,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{39}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{41}
 }
 
 // An Error says what went wrong, in a form that a program can act on.
@@ -3347,7 +3474,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[40]
+	mi := &file_switchyard_v1_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3486,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[40]
+	mi := &file_switchyard_v1_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3499,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{40}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -3461,7 +3588,7 @@ type Error_Forgotten struct {
 
 func (x *Error_Forgotten) Reset() {
 	*x = Error_Forgotten{}
-	mi := &file_switchyard_v1_log_proto_msgTypes[41]
+	mi := &file_switchyard_v1_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3600,7 @@ func (x *Error_Forgotten) String() string {
 func (*Error_Forgotten) ProtoMessage() {}
 
 func (x *Error_Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_switchyard_v1_log_proto_msgTypes[41]
+	mi := &file_switchyard_v1_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3613,7 @@ func (x *Error_Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error_Forgotten.ProtoReflect.Descriptor instead.
 func (*Error_Forgotten) Descriptor() ([]byte, []int) {
-	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{40, 0}
+	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *Error_Forgotten) GetPart() uint64 {
@@ -3739,19 +3866,28 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\f_expect_tail\"2\n" +
 	"\x0fPromoteResponse\x12\x1f\n" +
 	"\vpromoted_at\x18\x01 \x01(\x04R\n" +
-	"promotedAt\"\xa4\x01\n" +
+	"promotedAt\"\xcd\x01\n" +
 	"\x11ResetFenceRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x15\n" +
-	"\x06log_id\x18\x04 \x01(\x04R\x05logId\x120\n" +
-	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"4\n" +
+	"\x06log_id\x18\x04 \x01(\x04R\x05logId\x12'\n" +
+	"\x04heir\x18\x05 \x01(\v2\x13.switchyard.v1.HeirR\x04heir\x120\n" +
+	"\aattempt\x18\x14 \x01(\v2\x16.switchyard.v1.AttemptR\aattempt\"N\n" +
+	"\x04Heir\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x10\n" +
+	"\x03log\x18\x02 \x01(\tR\x03log\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"/\n" +
+	"\x04Stop\x12'\n" +
+	"\x04heir\x18\x01 \x01(\v2\x13.switchyard.v1.HeirR\x04heir\"O\n" +
 	"\x12ResetFenceResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"#\n" +
+	"generation\x12\x19\n" +
+	"\bhas_heir\x18\x02 \x01(\bR\ahasHeir\"#\n" +
 	"\x0fIdentifyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\"\x9b\x01\n" +
 	"\x10IdentifyResponse\x12\x15\n" +
@@ -3871,7 +4007,7 @@ func file_switchyard_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_switchyard_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_switchyard_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_switchyard_v1_log_proto_goTypes = []any{
 	(Error_Code)(0),               // 0: switchyard.v1.Error.Code
 	(*Writer)(nil),                // 1: switchyard.v1.Writer
@@ -3902,21 +4038,23 @@ var file_switchyard_v1_log_proto_goTypes = []any{
 	(*PromoteRequest)(nil),        // 26: switchyard.v1.PromoteRequest
 	(*PromoteResponse)(nil),       // 27: switchyard.v1.PromoteResponse
 	(*ResetFenceRequest)(nil),     // 28: switchyard.v1.ResetFenceRequest
-	(*ResetFenceResponse)(nil),    // 29: switchyard.v1.ResetFenceResponse
-	(*IdentifyRequest)(nil),       // 30: switchyard.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),      // 31: switchyard.v1.IdentifyResponse
-	(*GetRevisionRequest)(nil),    // 32: switchyard.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),   // 33: switchyard.v1.GetRevisionResponse
-	(*Attempt)(nil),               // 34: switchyard.v1.Attempt
-	(*TrimRequest)(nil),           // 35: switchyard.v1.TrimRequest
-	(*TrimResponse)(nil),          // 36: switchyard.v1.TrimResponse
-	(*SetCursorRequest)(nil),      // 37: switchyard.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),     // 38: switchyard.v1.SetCursorResponse
-	(*DeleteCursorRequest)(nil),   // 39: switchyard.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil),  // 40: switchyard.v1.DeleteCursorResponse
-	(*Error)(nil),                 // 41: switchyard.v1.Error
-	(*Error_Forgotten)(nil),       // 42: switchyard.v1.Error.Forgotten
-	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
+	(*Heir)(nil),                  // 29: switchyard.v1.Heir
+	(*Stop)(nil),                  // 30: switchyard.v1.Stop
+	(*ResetFenceResponse)(nil),    // 31: switchyard.v1.ResetFenceResponse
+	(*IdentifyRequest)(nil),       // 32: switchyard.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 33: switchyard.v1.IdentifyResponse
+	(*GetRevisionRequest)(nil),    // 34: switchyard.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),   // 35: switchyard.v1.GetRevisionResponse
+	(*Attempt)(nil),               // 36: switchyard.v1.Attempt
+	(*TrimRequest)(nil),           // 37: switchyard.v1.TrimRequest
+	(*TrimResponse)(nil),          // 38: switchyard.v1.TrimResponse
+	(*SetCursorRequest)(nil),      // 39: switchyard.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),     // 40: switchyard.v1.SetCursorResponse
+	(*DeleteCursorRequest)(nil),   // 41: switchyard.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),  // 42: switchyard.v1.DeleteCursorResponse
+	(*Error)(nil),                 // 43: switchyard.v1.Error
+	(*Error_Forgotten)(nil),       // 44: switchyard.v1.Error.Forgotten
+	(*timestamppb.Timestamp)(nil), // 45: google.protobuf.Timestamp
 }
 var file_switchyard_v1_log_proto_depIdxs = []int32{
 	1,  // 0: switchyard.v1.AppendRequest.writer:type_name -> switchyard.v1.Writer
@@ -3925,60 +4063,62 @@ var file_switchyard_v1_log_proto_depIdxs = []int32{
 	2,  // 3: switchyard.v1.AppendStreamRequest.batches:type_name -> switchyard.v1.Batch
 	10, // 4: switchyard.v1.AppendStreamResponse.outcomes:type_name -> switchyard.v1.Outcome
 	7,  // 5: switchyard.v1.AppendStreamResponse.routing:type_name -> switchyard.v1.Routing
-	41, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
-	43, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
+	43, // 6: switchyard.v1.Outcome.error:type_name -> switchyard.v1.Error
+	45, // 7: switchyard.v1.ReadRequest.since:type_name -> google.protobuf.Timestamp
 	15, // 8: switchyard.v1.ReadRequest.share:type_name -> switchyard.v1.Share
 	16, // 9: switchyard.v1.ReadResponse.spans:type_name -> switchyard.v1.Span
 	14, // 10: switchyard.v1.ReadResponse.stripes:type_name -> switchyard.v1.Stripes
 	7,  // 11: switchyard.v1.ReadResponse.routing:type_name -> switchyard.v1.Routing
 	13, // 12: switchyard.v1.ReadResponse.pieces:type_name -> switchyard.v1.Piece
-	43, // 13: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
+	45, // 13: switchyard.v1.Span.time:type_name -> google.protobuf.Timestamp
 	20, // 14: switchyard.v1.TailResponse.copy:type_name -> switchyard.v1.CopyState
 	19, // 15: switchyard.v1.CopyState.source:type_name -> switchyard.v1.Source
 	21, // 16: switchyard.v1.CopyState.report:type_name -> switchyard.v1.SourceReport
-	43, // 17: switchyard.v1.SourceReport.complete_until:type_name -> google.protobuf.Timestamp
+	45, // 17: switchyard.v1.SourceReport.complete_until:type_name -> google.protobuf.Timestamp
 	23, // 18: switchyard.v1.ImportRequest.runs:type_name -> switchyard.v1.Run
 	24, // 19: switchyard.v1.ImportRequest.gap:type_name -> switchyard.v1.Gap
 	21, // 20: switchyard.v1.ImportRequest.report:type_name -> switchyard.v1.SourceReport
-	41, // 21: switchyard.v1.ImportResponse.error:type_name -> switchyard.v1.Error
-	34, // 22: switchyard.v1.PromoteRequest.attempt:type_name -> switchyard.v1.Attempt
-	34, // 23: switchyard.v1.ResetFenceRequest.attempt:type_name -> switchyard.v1.Attempt
-	34, // 24: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
-	34, // 25: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	34, // 26: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
-	0,  // 27: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
-	42, // 28: switchyard.v1.Error.forgotten:type_name -> switchyard.v1.Error.Forgotten
-	3,  // 29: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
-	5,  // 30: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
-	8,  // 31: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
-	11, // 32: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
-	17, // 33: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
-	30, // 34: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
-	32, // 35: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
-	28, // 36: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
-	35, // 37: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
-	37, // 38: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
-	39, // 39: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
-	22, // 40: switchyard.v1.Log.Import:input_type -> switchyard.v1.ImportRequest
-	26, // 41: switchyard.v1.Log.Promote:input_type -> switchyard.v1.PromoteRequest
-	4,  // 42: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
-	6,  // 43: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
-	9,  // 44: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
-	12, // 45: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
-	18, // 46: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
-	31, // 47: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
-	33, // 48: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
-	29, // 49: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
-	36, // 50: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
-	38, // 51: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
-	40, // 52: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
-	25, // 53: switchyard.v1.Log.Import:output_type -> switchyard.v1.ImportResponse
-	27, // 54: switchyard.v1.Log.Promote:output_type -> switchyard.v1.PromoteResponse
-	42, // [42:55] is the sub-list for method output_type
-	29, // [29:42] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	43, // 21: switchyard.v1.ImportResponse.error:type_name -> switchyard.v1.Error
+	36, // 22: switchyard.v1.PromoteRequest.attempt:type_name -> switchyard.v1.Attempt
+	29, // 23: switchyard.v1.ResetFenceRequest.heir:type_name -> switchyard.v1.Heir
+	36, // 24: switchyard.v1.ResetFenceRequest.attempt:type_name -> switchyard.v1.Attempt
+	29, // 25: switchyard.v1.Stop.heir:type_name -> switchyard.v1.Heir
+	36, // 26: switchyard.v1.TrimRequest.attempt:type_name -> switchyard.v1.Attempt
+	36, // 27: switchyard.v1.SetCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	36, // 28: switchyard.v1.DeleteCursorRequest.attempt:type_name -> switchyard.v1.Attempt
+	0,  // 29: switchyard.v1.Error.code:type_name -> switchyard.v1.Error.Code
+	44, // 30: switchyard.v1.Error.forgotten:type_name -> switchyard.v1.Error.Forgotten
+	3,  // 31: switchyard.v1.Log.Append:input_type -> switchyard.v1.AppendRequest
+	5,  // 32: switchyard.v1.Log.AppendStream:input_type -> switchyard.v1.AppendStreamRequest
+	8,  // 33: switchyard.v1.Log.WatchNode:input_type -> switchyard.v1.WatchNodeRequest
+	11, // 34: switchyard.v1.Log.Read:input_type -> switchyard.v1.ReadRequest
+	17, // 35: switchyard.v1.Log.Tail:input_type -> switchyard.v1.TailRequest
+	32, // 36: switchyard.v1.Log.Identify:input_type -> switchyard.v1.IdentifyRequest
+	34, // 37: switchyard.v1.Log.GetRevision:input_type -> switchyard.v1.GetRevisionRequest
+	28, // 38: switchyard.v1.Log.ResetFence:input_type -> switchyard.v1.ResetFenceRequest
+	37, // 39: switchyard.v1.Log.Trim:input_type -> switchyard.v1.TrimRequest
+	39, // 40: switchyard.v1.Log.SetCursor:input_type -> switchyard.v1.SetCursorRequest
+	41, // 41: switchyard.v1.Log.DeleteCursor:input_type -> switchyard.v1.DeleteCursorRequest
+	22, // 42: switchyard.v1.Log.Import:input_type -> switchyard.v1.ImportRequest
+	26, // 43: switchyard.v1.Log.Promote:input_type -> switchyard.v1.PromoteRequest
+	4,  // 44: switchyard.v1.Log.Append:output_type -> switchyard.v1.AppendResponse
+	6,  // 45: switchyard.v1.Log.AppendStream:output_type -> switchyard.v1.AppendStreamResponse
+	9,  // 46: switchyard.v1.Log.WatchNode:output_type -> switchyard.v1.WatchNodeResponse
+	12, // 47: switchyard.v1.Log.Read:output_type -> switchyard.v1.ReadResponse
+	18, // 48: switchyard.v1.Log.Tail:output_type -> switchyard.v1.TailResponse
+	33, // 49: switchyard.v1.Log.Identify:output_type -> switchyard.v1.IdentifyResponse
+	35, // 50: switchyard.v1.Log.GetRevision:output_type -> switchyard.v1.GetRevisionResponse
+	31, // 51: switchyard.v1.Log.ResetFence:output_type -> switchyard.v1.ResetFenceResponse
+	38, // 52: switchyard.v1.Log.Trim:output_type -> switchyard.v1.TrimResponse
+	40, // 53: switchyard.v1.Log.SetCursor:output_type -> switchyard.v1.SetCursorResponse
+	42, // 54: switchyard.v1.Log.DeleteCursor:output_type -> switchyard.v1.DeleteCursorResponse
+	25, // 55: switchyard.v1.Log.Import:output_type -> switchyard.v1.ImportResponse
+	27, // 56: switchyard.v1.Log.Promote:output_type -> switchyard.v1.PromoteResponse
+	44, // [44:57] is the sub-list for method output_type
+	31, // [31:44] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_switchyard_v1_log_proto_init() }
@@ -3999,7 +4139,7 @@ func file_switchyard_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_switchyard_v1_log_proto_rawDesc), len(file_switchyard_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

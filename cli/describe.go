@@ -60,6 +60,8 @@ type description struct {
 	// Copy is the JSON form of copied, which only a copy of another log has.
 	Copy   any `json:"copy,omitempty"`
 	copied *api.CopyState
+	// Stop is the JSON form of the record that only a stopped log has.
+	Stop any `json:"stop,omitempty"`
 
 	Bytes            uint64  `json:"bytes"`
 	ArchivedBytes    uint64  `json:"archived_bytes"`
@@ -108,6 +110,9 @@ func (d *description) addChain(chain *api.GetChainResponse) {
 	d.Layout, d.Policy = apijson.Message(chain.Layout), apijson.Message(chain.Policy)
 	d.SwappingTo, d.Sequencer, d.Nodes = chain.SwappingTo, open.Sequencer, append([]string{}, open.Nodes...)
 	d.Holders = open.Holders
+	if chain.Stop != nil {
+		d.Stop = apijson.Message(chain.Stop)
+	}
 	d.Pinned = append([]string{}, chain.Pinned...)
 	if older := chain.Older; older != nil {
 		d.Segments, d.UnderReplicated = d.Segments+int(older.Segments), int(older.UnderReplicatedSegments)
@@ -153,6 +158,9 @@ func (d *description) print(w io.Writer, chain *api.GetChainResponse) {
 		if *d.Fence == api.StopFence {
 			row(w, "stopped:", "the log takes no appends until 'switchyard log reset-fence'")
 		}
+	}
+	if heir := chain.Stop.GetHeir(); heir != nil {
+		row(w, "heir:", describeHeir(heir))
 	}
 	if d.copied != nil {
 		row(w, "source:", describeCopy(d.copied, *d.Tail))

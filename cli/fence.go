@@ -20,8 +20,8 @@ Every writer of an earlier generation is shut out, however high its fence. A lea
 goes on by taking over again, with the generation that a tail check now gives.
 
 Appends that name neither a fence nor a generation land again while the fence is 0.
-So this also lets a stopped log go on. If a standby has been promoted in its place, the
-two logs then differ from there on.`,
+So this also lets a stopped log go on, and forget its heir. If a standby has been
+promoted in its place, the two logs then differ from there on.`,
 		Example: "  switchyard log reset-fence ledger --yes",
 		Args:    takes("LOG"),
 	}

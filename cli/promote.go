@@ -89,6 +89,10 @@ and a source that still runs goes on as another log.`,
 			} else {
 				fmt.Fprintln(w, warning)
 			}
+			if !stops && copied.Source.Follows {
+				fmt.Fprintf(w, "unless the source is stopped or is to go on, run this there before any writer or standby reaches it:\n"+
+					"  switchyard log stop %s --heir %s/%s --yes\n", copied.Source.Log, now.ClusterId, args[0])
+			}
 		})
 	}
 	return cmd

@@ -193,6 +193,11 @@ func printLogStatuses(w io.Writer, logs []*api.LogSummary) {
 		if len(log.Pinned) > 0 {
 			fmt.Fprintf(w, "%s is pinned to %s.\n", log.Name, strings.Join(log.Pinned, ","))
 		}
+		if heir := log.Stop.GetHeir(); heir != nil {
+			fmt.Fprintf(w, "%s is stopped, and its heir is %s.\n", log.Name, describeHeir(heir))
+		} else if log.Stop != nil {
+			fmt.Fprintf(w, "%s is stopped.\n", log.Name)
+		}
 	}
 }
 

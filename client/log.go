@@ -67,13 +67,17 @@ func (l *Log) CancelTrim(ctx context.Context) (trimPoint uint64, err error) {
 // the generation that the log is in. The next one starts at the given fence, and shuts out
 // every batch of the earlier ones. It is the way back from a fence that was raised by mistake.
 func (l *Log) ResetFence(ctx context.Context, generation, fence uint64) (uint64, error) {
-	response, err := changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.ResetFenceResponse, error) {
+	response, err := l.resetFence(ctx, generation, fence, nil)
+	return response.GetGeneration(), err
+}
+
+func (l *Log) resetFence(ctx context.Context, generation, fence uint64, heir *api.Heir) (*api.ResetFenceResponse, error) {
+	return changeLog(ctx, l, func(ctx context.Context, to *conn, id uint64, a *api.Attempt) (*api.ResetFenceResponse, error) {
 		if err := l.requireVersionGuard(ctx, to, "reset a fence"); err != nil {
 			return nil, err
 		}
-		return api.NewLogClient(to).ResetFence(ctx, &api.ResetFenceRequest{Log: l.name, LogId: id, Attempt: a, Generation: generation, Fence: fence})
+		return api.NewLogClient(to).ResetFence(ctx, &api.ResetFenceRequest{Log: l.name, LogId: id, Attempt: a, Generation: generation, Fence: fence, Heir: heir})
 	})
-	return response.GetGeneration(), err
 }
 
 // SetCursor creates or moves a named cursor. No trim passes it, unless the log's policy limits what cursors may hold.

@@ -9,6 +9,9 @@ import (
 
 // SetCursor creates or moves a cursor. A trim that it held back follows within a second or so.
 func (e *Engine) SetCursor(t *loop.Task, ref Ref, name string, p batch.Position) error {
+	if err := e.refuseHeirCursor(t, name); err != nil {
+		return err
+	}
 	c, err := e.chainOfCursor(t, ref, name)
 	switch {
 	case err != nil:

@@ -156,12 +156,13 @@ type LogRecord struct {
 	Announced bool `json:"announced,omitempty"`
 	// FirstOn names the nodes of its first segment, which nobody announces, while that is open and has one replica.
 	FirstOn []string `json:"first_on,omitempty"`
-	// Dropped, Branches, Restores, Forerunners and InheritedFence are as in [chain.Head].
+	// Dropped, Branches, Restores, Forerunners, InheritedFence and Stop are as in [chain.Head].
 	Dropped        *chain.Link          `json:"dropped,omitempty"`
 	Branches       []chain.Branch       `json:"branches,omitempty"`
 	Restores       []uint64             `json:"restores,omitempty"`
 	Forerunners    []uint64             `json:"forerunners,omitempty"`
 	InheritedFence chain.InheritedFence `json:"inherited_fence,omitzero"`
+	Stop           chain.Stop           `json:"stop,omitzero"`
 	// Relinks correct the descriptions that an accepted loss has made untrue.
 	Relinks []Relink `json:"relinks,omitempty"`
 	// Salvages has each [chain.Segment.Salvages] that is not zero, by the segment's ID.

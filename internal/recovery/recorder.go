@@ -154,7 +154,7 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, c
 
 // urgent reports whether a chain has changed in a way that no copy would show.
 func urgent(was, now *chain.Chain) bool {
-	return was == nil || now == nil || was.ID != now.ID || was.LostTo != now.LostTo || was.Resumes() != now.Resumes() || was.Policy != now.Policy ||
+	return was == nil || now == nil || was.ID != now.ID || was.LostTo != now.LostTo || was.Resumes() != now.Resumes() || was.Policy != now.Policy || was.Stop != now.Stop ||
 		was.Migration.Destination != now.Migration.Destination || was.Layout != now.Layout || (was.Recovery == nil) != (now.Recovery == nil)
 }
 
@@ -373,7 +373,7 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 	record := LogRecord{
 		ID: c.ID, Name: c.Name, Version: c.Version, Open: chain.Link{Number: open.Number, ID: open.ID, End: open.Beginning()},
 		Trim: c.Trim, LostTo: c.LostTo, Resumes: c.Resumes(), Layout: c.Layout, Policy: c.Policy, Migration: c.Migration, Restores: c.Restores,
-		Forerunners: c.Forerunners, InheritedFence: c.InheritedFence, Source: open.Source, HeldTrim: b.heldTrimOf(c), Dropped: c.Dropped, Branches: c.Branches,
+		Forerunners: c.Forerunners, InheritedFence: c.InheritedFence, Stop: c.Stop, Source: open.Source, HeldTrim: b.heldTrimOf(c), Dropped: c.Dropped, Branches: c.Branches,
 	}
 	record.Announced = c.Layout.Replicas == 1
 	if c.Layout.Replicas == 1 && open.Number == 0 {

@@ -215,13 +215,14 @@ func (w *walk) makeHead(last *chain.Segment) {
 	}
 	if d != nil {
 		h.Trim, h.LostTo = max(h.Trim, d.Trim), max(h.LostTo, d.LostTo)
+		h.Stop = h.Stop.Later(d.Stop)
 	}
 	for _, record := range w.records {
 		h.Trim, h.LostTo = max(h.Trim, record.Trim), max(h.LostTo, record.LostTo)
 		if len(h.Forerunners) == 0 {
 			h.Forerunners = record.Forerunners
 		}
-		h.InheritedFence = cmp.Or(h.InheritedFence, record.InheritedFence)
+		h.InheritedFence, h.Stop = cmp.Or(h.InheritedFence, record.InheritedFence), h.Stop.Later(record.Stop)
 	}
 	h.Restores = append(w.e.pastRestores(w.logEvidence), w.e.restore)
 	w.recallPast(last)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,7 +72,7 @@ func TestAPromotionStopsItsSourceAndLosesNoAppend(t *testing.T) {
 		require.Equal(t, entry, copied[position.(uint64)])
 	}
 	requireAppend(t, standby, "own", at)
-	cursors[fmt.Sprintf("promoted-at-%d-%016x", at, must(standby.Bounds(bounded(t)))(t).LogId)] = math.MaxInt64
+	requireHeir(t, source, standby)
 	require.Equal(t, cursors, must(source.Cursors(bounded(t), ""))(t))
 
 	swap(t, source, "striped")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/client"
 )
 
 func TestOnlyOneStandbyTakesItsSourcesPlace(t *testing.T) {
@@ -24,10 +25,11 @@ func TestOnlyOneStandbyTakesItsSourcesPlace(t *testing.T) {
 
 	said := run.fails("log", "promote", "north", "--yes")
 	require.Contains(t, said, "another standby")
-	require.NotContains(t, said, "reset-fence")
+	require.NotContains(t, said, "to call it off")
 	_, err := north.Append(bounded(t), []byte("the same position"))
 	requireError(t, api.Error_FORBIDDEN, err)
 	requireStopped(t, source)
+	requireHeir(t, source, west)
 
 	// The advice for a promotion that was called off works as it is printed.
 	run.ok("log", "delete", "west", "--yes")
@@ -58,12 +60,8 @@ func TestOfStandbysThatArePromotedAtOnceAtMostOneIs(t *testing.T) {
 	require.LessOrEqual(t, len(promoted), 1, "%v", promoted)
 }
 
-// A full metadata store refuses the cursor in the same way.
-func TestAPromotionLeavesASourceRunningThatHasNoRoomForItsCursor(t *testing.T) {
-	t.Parallel()
-	c := start(t, small)
-	run, source, west := c.command(t), c.createLog(t, "orders", nil, "first"), c.client.Log("west")
-	keepStandby(t, run, west, 1)
+// fillCursors sets as many as a log can have, and returns how many it had.
+func fillCursors(t *testing.T, source *client.Log) int {
 	const most, atOnce = 1024, 32
 	held := len(must(source.Cursors(bounded(t), ""))(t))
 	var readers sync.WaitGroup
@@ -75,6 +73,16 @@ func TestAPromotionLeavesASourceRunningThatHasNoRoomForItsCursor(t *testing.T) {
 		})
 	}
 	readers.Wait()
+	return held
+}
+
+// A full metadata store refuses the cursor in the same way.
+func TestAPromotionLeavesASourceRunningThatHasNoRoomForItsCursor(t *testing.T) {
+	t.Parallel()
+	c := start(t, beforeHeirs)
+	run, source, west := c.command(t), c.createLog(t, "orders", nil, "first"), c.client.Log("west")
+	keepStandby(t, run, west, 1)
+	held := fillCursors(t, source)
 
 	require.Contains(t, run.fails("log", "promote", "west", "--yes"), "too many cursors")
 	requireAppend(t, source, "second", 1)

@@ -1,6 +1,9 @@
 package dedup
 
-import "github.com/switchyard-log/switchyard/internal/storage/batch"
+import (
+	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
+)
 
 // When a log's end is lost, any fence may have been raised there, and the fence may have been reset any number of times.
 // So the log goes on in a generation that no leader can have had:
@@ -57,6 +60,16 @@ func (s *State) inGeneration(r *batch.Record) bool {
 		return true
 	}
 	return r.Fence == 0 && !r.EndsGeneration && r.Generation < s.Generation && r.Generation%resetRange == s.Generation%resetRange
+}
+
+// decideReset is [Draft.Decide] for a [batch.Record.BareReset]. That takes no room in the table, so
+// a log can be stopped however full its table is.
+func (d *Draft) decideReset(r *batch.Record) (_ Answer, fresh bool) {
+	if r.Generation != d.state.Generation {
+		return Answer{Code: api.Error_FENCED, Value: d.state.Fence}, false
+	}
+	r.Verdict = batch.Landed
+	return d.state.advance(r).answer(), true
 }
 
 // reached reports whether the log's fence is or has been as far as a record would take it.

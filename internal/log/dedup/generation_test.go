@@ -79,3 +79,21 @@ func TestNoAppendStopsALog(t *testing.T) {
 	require.Equal(t, api.Error_FORBIDDEN, r.send(inGeneration(1, api.StopFence, 0)).Code)
 	require.False(t, r.send(inGeneration(2, 0, 0)).Failed())
 }
+
+func TestAFullTableRefusesNoStop(t *testing.T) {
+	r := newTightRig()
+	for principal := range 1000 {
+		w := r.newWriter(byte(principal), false)
+		w.Writer[1] = byte(principal >> 8)
+		r.send(w)
+	}
+	require.Equal(t, api.Error_REFUSED, r.send(r.newWriter(0, false)).Code)
+	stop, full := batch.Record{Fence: api.StopFence, HasGeneration: true, EndsGeneration: true}, r.Bytes()
+
+	require.False(t, r.send(stop).Failed())
+	require.Equal(t, api.Error_FENCED, r.send(stop).Code, "a repeat")
+	require.Equal(t, api.StopFence, r.Fence)
+	require.EqualValues(t, 1, r.Generation)
+	require.Equal(t, r.State, r.draft.State())
+	require.Equal(t, full, r.Bytes())
+}

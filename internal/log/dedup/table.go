@@ -135,6 +135,8 @@ func (t *Table) apply(b batch.Heads, prefetch func([]batch.Record), remember fun
 				t.tick(r)
 			} else if r.FromCopier() {
 				t.applyCopied(r)
+			} else if r.BareReset() {
+				t.advance(r)
 			} else {
 				remember(r)
 			}

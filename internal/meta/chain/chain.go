@@ -37,6 +37,8 @@ type Head struct {
 	Forerunners []uint64 `json:"forerunners,omitempty"`
 	// InheritedFence is what those logs have left to this one. See inherited.go.
 	InheritedFence InheritedFence `json:"inherited_fence,omitzero"`
+	// Stop says whether the log is stopped, and which log takes its place. See stop.go.
+	Stop Stop `json:"stop,omitzero"`
 	// First is the number of the first segment. Those before it were trimmed away.
 	First  uint64 `json:"first"`
 	Layout Layout `json:"layout"`

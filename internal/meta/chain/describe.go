@@ -34,6 +34,7 @@ type Description struct {
 	Policy    Policy          `json:"policy,omitzero"`
 	Migration MigrationTarget `json:"migration,omitzero"`
 	LostTo    batch.Position  `json:"lost_to,omitempty"`
+	Stop      Stop            `json:"stop,omitzero"`
 }
 
 // A Link names a sealed segment, and says where the chain ended it.
@@ -47,7 +48,7 @@ type Link struct {
 func (c *Chain) Describe(s *Segment) *Description {
 	d := &Description{
 		Log: c.ID, Name: c.Name, Segment: *s, Lineage: true,
-		First: c.First, Layout: c.Layout, Trim: c.Trim, Policy: c.Policy, Migration: c.Migration, LostTo: c.LostTo,
+		First: c.First, Layout: c.Layout, Trim: c.Trim, Policy: c.Policy, Migration: c.Migration, LostTo: c.LostTo, Stop: c.Stop,
 	}
 	if n := len(c.Restores); n > 0 {
 		d.Restore = c.Restores[n-1]

@@ -89,6 +89,7 @@ func (c *Chain) HandOver(end batch.Boundary, next Successor) *Handover {
 	next.Number, next.Start, next.StartTime, next.AcceptedEnd = open.Number+1, end.Position, end.Time, nil
 	if open.AcceptedEnd != nil && *open.AcceptedEnd == end {
 		next.Start = c.Resumes()
+		c.passStop(&next.Segment)
 	}
 	c.passSource(&next.Segment, end.Position)
 	return &Handover{From: open.ID, End: end, Next: next}

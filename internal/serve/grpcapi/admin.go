@@ -88,7 +88,7 @@ func (s *Server) GetChain(ctx context.Context, req *api.GetChainRequest) (*api.G
 		c := log.Chain
 		response := &api.GetChainResponse{
 			Version: uint64(c.Version), TrimPoint: uint64(c.Trim), SwappingTo: swappingTo(c), PendingTrim: pendingTrim(c),
-			Pinned: c.Layout.Pin.Nodes(), Older: s.olderThan(log, req.Newest),
+			Pinned: c.Layout.Pin.Nodes(), Older: s.olderThan(log, req.Newest), Stop: describeStop(c.Stop),
 			Policy: describePolicy(c.Policy), Layout: &api.Layout{
 				Protocol: c.Layout.Protocol, Replicas: uint32(c.Layout.Replicas), Stripes: uint32(c.Layout.Stripes), SegmentBytes: c.Layout.SegmentBytes,
 				Commit: c.Layout.CommitRule(s.Engine.Store.ClusterVersion()), Compress: c.Layout.Codec(),

@@ -10,7 +10,6 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/engine"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
-	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -43,42 +42,6 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 		return nil, err
 	}
 	return &api.AppendResponse{Position: position}, nil
-}
-
-// ResetFence implements [api.LogServer].
-func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*api.ResetFenceResponse, error) {
-	err := s.whenReady(ctx, metastore.NewGeneration, req.Log, req.Attempt, func(t *loop.Task) error {
-		log, err := s.findPinned(t, ref(req))
-		if err != nil {
-			return err
-		}
-		return log.CheckGenerationBegun(t, req.Generation)
-	})
-	if err != nil {
-		return nil, err
-	}
-	share, err := s.awaitCredit(ctx, req.Log, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer share.drop()
-	log, err := s.findFor(ctx, req.Log, &api.Writer{LogId: req.LogId})
-	if err != nil {
-		return nil, err
-	}
-	record := batch.Record{Fence: req.Fence, Generation: req.Generation, HasGeneration: true, EndsGeneration: true}
-	record.Sign()
-	_, err = s.appendRecord(ctx, log, &api.AppendRequest{Log: req.Log}, record, share)
-	if err != nil && api.AsError(err).Code != api.Error_FENCED { // It is fenced if it is a retry.
-		return nil, err
-	}
-	now, err := s.Tail(ctx, &api.TailRequest{Log: req.Log})
-	if err != nil {
-		return nil, err
-	} else if now.Generation <= req.Generation {
-		return nil, engine.FutureGeneration(now.Generation, req.Generation)
-	}
-	return &api.ResetFenceResponse{Generation: now.Generation}, nil
 }
 
 // appendRecord appends a record under the request's token or, if it has none, one of the node's own.

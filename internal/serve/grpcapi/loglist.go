@@ -39,7 +39,7 @@ func busiestFirst(chains []*chain.Chain, report *engine.ClusterStatus) []*chain.
 	var stopped, busy, idle []*chain.Chain
 	for _, c := range chains {
 		switch l := report.Logs[c.Name]; {
-		case l != nil && l.Stopped:
+		case l != nil && l.Stopped, c.Stop.InForce():
 			stopped = append(stopped, c)
 		case l != nil && (l.Rate > 0 || l.Backlog > 0):
 			busy = append(busy, c)
@@ -83,7 +83,7 @@ func summaries(t *loop.Task, chains []*chain.Chain) []*api.LogSummary {
 		logs[i] = &api.LogSummary{
 			Name: c.Name, Protocol: c.Open().Placement.Protocol, Sequencer: c.Open().Sequencer,
 			TrimPoint: uint64(c.Trim), Segments: uint64(c.Segments.Len()), SealedBytes: c.Segments.Bytes(), SwappingTo: swappingTo(c),
-			Pinned: c.Layout.Pin.Nodes(),
+			Pinned: c.Layout.Pin.Nodes(), Stop: describeStop(c.Stop),
 		}
 	}
 	return logs

@@ -118,6 +118,10 @@ func (r *Record) setFlags(flags byte) {
 	r.MayNotRaise, r.HasGeneration, r.EndsGeneration = flags&8 != 0, flags&16 != 0, flags&32 != 0
 }
 
+// BareReset reports whether a record is a reset that has no token, since its generation makes a
+// repeat harmless. Every writer is named or has an epoch. It needs cluster version 5.
+func (r *Record) BareReset() bool { return r.EndsGeneration && !r.HasEpoch && !r.Named }
+
 // GenerationAfter is the log's generation once a record has landed.
 func (r *Record) GenerationAfter() uint64 {
 	if r.EndsGeneration {

@@ -255,6 +255,7 @@ class LogSummary(_message.Message):
     SEALED_BYTES_FIELD_NUMBER: _builtins.int
     SWAPPING_TO_FIELD_NUMBER: _builtins.int
     PINNED_FIELD_NUMBER: _builtins.int
+    STOP_FIELD_NUMBER: _builtins.int
     STATUS_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     protocol: _builtins.str
@@ -268,6 +269,10 @@ class LogSummary(_message.Message):
     @_builtins.property
     def pinned(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The nodes that it is pinned to, if any."""
+
+    @_builtins.property
+    def stop(self) -> _log_pb2.Stop:
+        """Present if the log is stopped."""
 
     @_builtins.property
     def status(self) -> Global___LogStatus:
@@ -284,11 +289,12 @@ class LogSummary(_message.Message):
         sealed_bytes: _builtins.int = ...,
         swapping_to: _builtins.str = ...,
         pinned: _abc.Iterable[_builtins.str] | None = ...,
+        stop: _log_pb2.Stop | None = ...,
         status: Global___LogStatus | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["status", b"status"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["status", b"status", "stop", b"stop"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "pinned", b"pinned", "protocol", b"protocol", "sealed_bytes", b"sealed_bytes", "segments", b"segments", "sequencer", b"sequencer", "status", b"status", "swapping_to", b"swapping_to", "trim_point", b"trim_point"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "pinned", b"pinned", "protocol", b"protocol", "sealed_bytes", b"sealed_bytes", "segments", b"segments", "sequencer", b"sequencer", "status", b"status", "stop", b"stop", "swapping_to", b"swapping_to", "trim_point", b"trim_point"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -482,6 +488,7 @@ class GetChainResponse(_message.Message):
     LAYOUT_FIELD_NUMBER: _builtins.int
     NEXT_PAGE_TOKEN_FIELD_NUMBER: _builtins.int
     OLDER_FIELD_NUMBER: _builtins.int
+    STOP_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     trim_point: _builtins.int
     swapping_to: _builtins.str
@@ -513,6 +520,10 @@ class GetChainResponse(_message.Message):
     def older(self) -> Global___SegmentTotals:
         """Present if the request's newest has left some segments out."""
 
+    @_builtins.property
+    def stop(self) -> _log_pb2.Stop:
+        """Present if the log is stopped."""
+
     def __init__(
         self,
         *,
@@ -528,10 +539,11 @@ class GetChainResponse(_message.Message):
         layout: Global___Layout | None = ...,
         next_page_token: _builtins.str | None = ...,
         older: Global___SegmentTotals | None = ...,
+        stop: _log_pb2.Stop | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "layout", b"layout", "next_page_token", b"next_page_token", "older", b"older", "policy", b"policy", "successor", b"successor"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "layout", b"layout", "next_page_token", b"next_page_token", "older", b"older", "policy", b"policy", "stop", b"stop", "successor", b"successor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "cursors", b"cursors", "layout", b"layout", "next_page_token", b"next_page_token", "older", b"older", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token", "cursors", b"cursors", "layout", b"layout", "next_page_token", b"next_page_token", "older", b"older", "pending_trim", b"pending_trim", "pinned", b"pinned", "policy", b"policy", "segments", b"segments", "stop", b"stop", "successor", b"successor", "swapping_to", b"swapping_to", "trim_point", b"trim_point", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__next_page_token: _TypeAlias = _typing.Literal["next_page_token"]  # noqa: Y015
     _WhichOneofArgType__next_page_token: _TypeAlias = _typing.Literal["_next_page_token", b"_next_page_token"]  # noqa: Y015

@@ -94,7 +94,7 @@ class Batch(_message.Message):
     """Append only if this is the tail."""
     fence: _builtins.int
     """Append only if this is at least the log's fence, and raise the fence to it.
-    A log's fence starts at 0. Raising it takes the fence grant.
+    A log's fence starts at 0. Raising it takes the fence grant, and no batch raises it to 2^64 - 1.
     """
     generation: _builtins.int
     """Append only if this is the fence's generation; see ResetFence. A batch with a
@@ -1289,6 +1289,7 @@ class ResetFenceRequest(_message.Message):
     GENERATION_FIELD_NUMBER: _builtins.int
     FENCE_FIELD_NUMBER: _builtins.int
     LOG_ID_FIELD_NUMBER: _builtins.int
+    HEIR_FIELD_NUMBER: _builtins.int
     ATTEMPT_FIELD_NUMBER: _builtins.int
     log: _builtins.str
     generation: _builtins.int
@@ -1297,6 +1298,12 @@ class ResetFenceRequest(_message.Message):
     """The fence with which the next generation starts. The highest, 2^64 - 1, stops the log: no append lands until another reset."""
     log_id: _builtins.int
     """See Identify."""
+    @_builtins.property
+    def heir(self) -> Global___Heir:
+        """With a stop: the log that is to take this one's place. If the log has another heir, the call fails with
+        SUPERSEDED. A reset that is no stop clears the heir. This needs cluster version 5.
+        """
+
     @_builtins.property
     def attempt(self) -> Global___Attempt:
         """Without it, a copy of a request that was refused for a future generation may be carried out when that begins."""
@@ -1308,31 +1315,88 @@ class ResetFenceRequest(_message.Message):
         generation: _builtins.int = ...,
         fence: _builtins.int = ...,
         log_id: _builtins.int = ...,
+        heir: Global___Heir | None = ...,
         attempt: Global___Attempt | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "heir", b"heir"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "fence", b"fence", "generation", b"generation", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attempt", b"attempt", "fence", b"fence", "generation", b"generation", "heir", b"heir", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___ResetFenceRequest: _TypeAlias = ResetFenceRequest  # noqa: Y015
 
 @_typing.final
+class Heir(_message.Message):
+    """An Heir is the one log that takes a stopped log's place."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CLUSTER_ID_FIELD_NUMBER: _builtins.int
+    LOG_FIELD_NUMBER: _builtins.int
+    LOG_ID_FIELD_NUMBER: _builtins.int
+    cluster_id: _builtins.str
+    """As a tail check of that log gives them. With no log_id, no standby counts as the heir."""
+    log: _builtins.str
+    log_id: _builtins.int
+    def __init__(
+        self,
+        *,
+        cluster_id: _builtins.str = ...,
+        log: _builtins.str = ...,
+        log_id: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "log", b"log", "log_id", b"log_id"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Heir: _TypeAlias = Heir  # noqa: Y015
+
+@_typing.final
+class Stop(_message.Message):
+    """A Stop is the record that a log is stopped. It is kept from cluster version 5 on."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    HEIR_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def heir(self) -> Global___Heir:
+        """Absent if none has been named."""
+
+    def __init__(
+        self,
+        *,
+        heir: Global___Heir | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["heir", b"heir"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["heir", b"heir"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Stop: _TypeAlias = Stop  # noqa: Y015
+
+@_typing.final
 class ResetFenceResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     GENERATION_FIELD_NUMBER: _builtins.int
+    HAS_HEIR_FIELD_NUMBER: _builtins.int
     generation: _builtins.int
     """The generation that the log is in now."""
+    has_heir: _builtins.bool
+    """The log is stopped in that generation, and has the request's heir. If not, another reset has come between."""
     def __init__(
         self,
         *,
         generation: _builtins.int = ...,
+        has_heir: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["generation", b"generation"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["generation", b"generation", "has_heir", b"has_heir"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
