@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/process/printable"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -55,7 +56,7 @@ replicas judge the commands again and go on. To leave a command out instead, run
 			}
 			return flags.print(cmd, map[string]any{"correction": q.Correction, "commands": q.Commands, "rejudged": *yes}, func(w io.Writer) {
 				for _, c := range q.Commands {
-					fmt.Fprintf(w, "%d  %s\n", c.Position, c.Description)
+					fmt.Fprintf(w, "%d  %s\n", c.Position, printable.Escape(c.Description))
 				}
 				if *yes {
 					fmt.Fprintf(w, "commands that the replicas now judge again: %d\n", len(q.Commands))

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/process/printable"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -31,6 +32,9 @@ cut off or far behind is not heard.`,
 			members, err := replica.Survey(ctx, c.Log(args[0]))
 			if err != nil {
 				return err
+			}
+			for i := range members { // Each replica has chosen its own name.
+				members[i].Name = printable.Escape(members[i].Name)
 			}
 			advice, command := dbWaitsFor(args[0], members)
 			return flags.print(cmd, map[string]any{"replicas": append([]replica.Member{}, members...), "waits_for": command}, func(w io.Writer) {

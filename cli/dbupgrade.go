@@ -13,6 +13,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
+	"github.com/switchyard-log/switchyard/internal/process/printable"
 	"github.com/switchyard-log/switchyard/replica"
 )
 
@@ -48,7 +49,7 @@ stopped or cut off. Without --yes it only names the replicas that it hears.`,
 					return fmt.Errorf("the replica %s does not know version %d of the config database; upgrade it first", name, configdb.Version)
 				}
 			}
-			text := fmt.Sprintf("these replicas run, and know version %d: %s\nnothing has changed; to shut older builds out for good, add --yes", configdb.Version, strings.Join(names, ", "))
+			text := fmt.Sprintf("these replicas run, and know version %d: %s\nnothing has changed; to shut older builds out for good, add --yes", configdb.Version, printable.Escape(strings.Join(names, ", ")))
 			if *yes {
 				if err := configdb.Upgrade(ctx, c.Log(args[0])); err != nil {
 					return err

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/switchyard-log/switchyard/internal/process/printable"
 	"github.com/switchyard-log/switchyard/internal/serve/apijson"
 )
 
@@ -44,7 +45,7 @@ func (o *output) print(cmd *cobra.Command, value any, forPeople func(w io.Writer
 func row(w io.Writer, cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = cmp.Or(fmt.Sprint(cell), "-")
+		texts[i] = cmp.Or(printable.Escape(fmt.Sprint(cell)), "-")
 	}
 	fmt.Fprintln(w, strings.Join(texts, "\t"))
 }

@@ -30,14 +30,14 @@ are EXPIRED in it.
 With --source-lost the source is left alone. Whatever had not been copied is missing,
 and a source that still runs goes on as another log.`,
 		Example: `  switchyard log promote orders --yes
-  switchyard log promote orders --yes --source-ca east/ca.crt --source-access-token-file east/token
+  switchyard log promote orders --yes --source-endpoints east-1:7400 --source-ca east/ca.crt --source-access-token-file east/token
   switchyard log promote orders --yes --source-lost`,
 		Args: takes("LOG"),
 	}
 	confirm := addConfirmation(cmd, "do it")
 	lost := cmd.Flags().Bool("source-lost", false, "promote without stopping the source, and without whatever had not been copied")
 	source := addOtherCluster(cmd, "source", "standby")
-	cmd.Flags().Lookup("source-endpoints").Usage = "`host:port` of some nodes of the source's cluster; by default those with which the standby was made"
+	cmd.Flags().Lookup("source-endpoints").Usage = "`host:port` of some nodes of the source's cluster; without access control, by default those with which the standby was made"
 	flags := &copyFlags{clientFlags: addLogFlags(cmd)}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := flags.dial()
@@ -102,10 +102,10 @@ and a source that still runs goes on as another log.`,
 func (f *copyFlags) switchOver(cmd *cobra.Command, other *otherCluster, standby *logcopy.Log, now *api.TailResponse) (uint64, error) {
 	there, of := other.beside(f.clientFlags), now.Copy.Source
 	if other.endpoints == nil && len(of.Endpoints) > 0 && of.ClusterId != now.ClusterId {
-		// Whoever made the standby chose those endpoints, so they are not shown this cluster's credentials.
-		if secure, err := f.credentials.options(); err != nil || len(secure) > 0 && other.token == "" {
-			return 0, errors.Join(err, fmt.Errorf("the source is in another cluster, at %s: give its --source-ca and --source-access-token-file, or --source-lost",
-				strings.Join(of.Endpoints, ",")))
+		// Whoever made the standby chose those endpoints, so they are shown no credentials.
+		if secure, err := there.credentials.options(); err != nil || len(secure) > 0 {
+			return 0, errors.Join(err, fmt.Errorf("the source is in another cluster: give its --source-ca and --source-access-token-file, and as --source-endpoints "+
+				"nodes that you know to be its own (whoever made the standby named %s); or add --source-lost", strings.Join(of.Endpoints, ",")))
 		}
 		there.endpoints = of.Endpoints
 	}

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/switchyard-log/switchyard/internal/process/printable"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -70,7 +71,7 @@ func Main(version string, options ...Option) int {
 	context.AfterFunc(ctx, stop)
 
 	if cmd, err := newRootCommand(cmp.Or(version, recordedVersion()), options...).ExecuteContextC(ctx); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %s\n", cmd.CommandPath(), strings.Join(strings.Fields(err.Error()), " "))
+		fmt.Fprintf(os.Stderr, "%s: %s\n", cmd.CommandPath(), printable.Escape(strings.Join(strings.Fields(err.Error()), " ")))
 		return 1
 	}
 	return 0

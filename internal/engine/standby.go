@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/process/printable"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -25,6 +26,8 @@ func (e *Engine) CreateStandby(t *loop.Task, name string, request chain.SwapRequ
 		return api.Errorf(api.Error_INVALID, "a source needs the log_id, cluster_id and trim point that a tail check of it gives")
 	} else if len(source.Endpoints) > maxEndpointBytes || strings.Count(source.Endpoints, ",") >= api.MaxSourceEndpoints {
 		return api.Errorf(api.Error_INVALID, "a source has at most %d endpoints, in %d bytes", api.MaxSourceEndpoints, maxEndpointBytes)
+	} else if text := source.Cluster + source.Endpoints; printable.Escape(text) != text {
+		return api.Errorf(api.Error_INVALID, "a source's cluster_id and endpoints must be printable text")
 	}
 	if err := e.Store.Sync(t); err != nil {
 		return err

@@ -157,13 +157,25 @@ func TestAPromotionNeedsAdminOnTheSource(t *testing.T) {
 
 	run, promote := west.command(t), []string{"log", "promote", "orders", "--yes", "--ca", west.Manifest().CA, "--access-token-file", westAdmin}
 	require.Contains(t, run.fails(promote...), "give its --source-ca and --source-access-token-file")
-	promote = append(promote, "--source-ca", east.Manifest().CA, "--source-access-token-file")
+	eastAdmin := tokenFile(east, "operator", "admin:orders")
+	require.Contains(t, run.fails(append(promote, "--source-ca", east.Manifest().CA, "--source-access-token-file", eastAdmin)...), "whoever made the standby named")
+	promote = append(promote, "--source-endpoints", strings.Join(east.Endpoints(), ","), "--source-ca", east.Manifest().CA, "--source-access-token-file")
 	require.Contains(t, run.fails(append(promote, tokenFile(east, "reader", "read:orders"))...), "admin")
 	_, err := standby.Append(bounded(t), []byte("early"))
 	requireError(t, api.Error_FORBIDDEN, err)
 	requireAppend(t, source, "second", 1)
 
-	run.ok(append(promote, tokenFile(east, "operator", "admin:orders"))...)
+	run.ok(append(promote, eastAdmin)...)
 	requireStopped(t, source)
 	requireAppend(t, standby, "own", 2)
+}
+
+func TestASourceThatWouldSteerATerminalIsRefused(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	const forged = "\x1b[2K\rforged"
+	for _, source := range []*api.Source{{ClusterId: forged}, {Endpoints: []string{forged + ":7400"}}} {
+		source.Log, source.LogId = "orders", 1
+		requireError(t, api.Error_INVALID, c.client.CreateStandby(bounded(t), "standby", source, nil))
+	}
 }

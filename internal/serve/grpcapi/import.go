@@ -18,6 +18,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
+	"github.com/switchyard-log/switchyard/internal/process/printable"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -218,19 +219,20 @@ func sourceOf(s *api.Source) *chain.Source {
 	return &chain.Source{Cluster: s.ClusterId, Log: s.Log, ID: s.LogId, Start: batch.Position(s.Start), Follows: s.Follows, Endpoints: strings.Join(s.Endpoints, ",")}
 }
 
-// copyState is the part of a tail check's answer that only a copy has.
+// copyState is the part of a tail check's answer that only a copy has. Earlier releases stored
+// any text of a source that a log's admin gave.
 func copyState(s *chain.Source, tail *sequencer.Tail) *api.CopyState {
 	c := tail.Copy
 	if s == nil || c == nil {
 		return nil
 	}
 	state := &api.CopyState{
-		Source:    &api.Source{ClusterId: s.Cluster, Log: s.Log, LogId: s.ID, Start: uint64(s.Start), Follows: s.Follows},
+		Source:    &api.Source{ClusterId: printable.Escape(s.Cluster), Log: s.Log, LogId: s.ID, Start: uint64(s.Start), Follows: s.Follows},
 		SegmentId: c.Segment,
 		Report:    &api.SourceReport{Tail: uint64(c.Source.Tail), Generation: c.Source.Generation, Epoch: c.Source.Epoch},
 	}
 	if s.Endpoints != "" {
-		state.Source.Endpoints = strings.Split(s.Endpoints, ",")
+		state.Source.Endpoints = strings.Split(printable.Escape(s.Endpoints), ",")
 	}
 	if complete := max(c.Source.Complete, c.Time); complete > 0 {
 		state.Report.CompleteUntil = timestamppb.New(complete.UTC())
