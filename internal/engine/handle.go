@@ -49,7 +49,8 @@ func (l Log) Chain() *chain.Chain { return l.log.Chain }
 // Deleted reports whether this node has heard that the log was deleted.
 func (l Log) Deleted() bool { return l.log.Deleted }
 
-// CheckAppender fails if the log's policy shuts a caller out.
+// CheckAppender fails if the log's policy shuts a caller out. That only spares the log a record: this
+// node's view may be old, so the sequencer judges the rest. See reserve.go.
 func (l Log) CheckAppender(isAdmin bool) error {
 	if !isAdmin && l.log.Chain.Policy.AdminsOnly && !l.log.Deleted {
 		return api.Errorf(api.Error_FORBIDDEN, "log %q belongs to a database, so to append to it takes admin on the log", l.log.Name())

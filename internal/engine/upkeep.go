@@ -148,10 +148,13 @@ func (e *Engine) SetPolicy(t *loop.Task, ref Ref, policy chain.Policy) error {
 		return err
 	}
 	e.Repairer.Reserve(log.Chain, policy.Archive)
+	reserves := policy.AdminsOnly && (!log.Chain.Policy.AdminsOnly || log.Chain.Policy == policy) // The last is how a caller asks again.
 	if err := log.Update(t, func(c *chain.Chain) (*chain.Change, error) { return c.SetPolicy(policy), nil }); err != nil {
 		return err
+	} else if err := e.Recorder.Record(t); err != nil || !reserves {
+		return err
 	}
-	return e.Recorder.Record(t)
+	return e.AwaitReserved(t, ref)
 }
 
 // decided reports whether a rebuild has found where a restored log's last segment ends, or that a seal will.

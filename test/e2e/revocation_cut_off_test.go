@@ -48,8 +48,8 @@ func forwardUntilCut(t *testing.T, to string) (address string, cut func()) {
 	return listener.Addr().String(), cut
 }
 
-func TestANodeThatIsCutOffFromTheStoreRefusesARevokedToken(t *testing.T) {
-	t.Parallel()
+// startWithStoreCut starts the secure nodes a, b and c on an etcd of their own, from which cut takes c for good.
+func startWithStoreCut(t *testing.T) (endpoints []string, asNode *tls.Config, operator *client.Client, cut func()) {
 	run, dir, first := command{t: t}, t.TempDir(), localtest.Ports(t)
 	run.ok("certs", "--dir", dir, "a=127.0.0.1", "b=127.0.0.1", "c=127.0.0.1", "etcd=127.0.0.1")
 	store, peer := fmt.Sprint("127.0.0.1:", first+100), fmt.Sprint("http://127.0.0.1:", first+101)
@@ -61,16 +61,21 @@ func TestANodeThatIsCutOffFromTheStoreRefusesARevokedToken(t *testing.T) {
 	t.Cleanup(func() { _ = etcd.Wait() }) // the end of the test has killed it
 
 	forwarded, cut := forwardUntilCut(t, store)
-	var endpoints []string
 	for i, name := range []string{"a", "b", "c"} {
 		endpoints = append(endpoints, fmt.Sprint("127.0.0.1:", first+10*i))
 		run.start("node", "--name", name, "--dir", t.TempDir(), "--listen", endpoints[i], "--certs", filepath.Join(dir, name),
 			"--metadata", "https://"+[]string{store, store, forwarded}[i])
 	}
-	asNode := must(certs.Load(dir+"/a", nil))(t).Config()
-	operator := must(client.Dial(endpoints, client.WithTLS(asNode)))(t)
-	defer operator.Close()
+	asNode = must(certs.Load(dir+"/a", nil))(t).Config()
+	operator = must(client.Dial(endpoints, client.WithTLS(asNode)))(t)
+	t.Cleanup(func() { operator.Close() })
 	await(t, "all three have joined", func() bool { return len(must(operator.Status(bounded(t)))(t).Nodes) == 3 })
+	return endpoints, asNode, operator, cut
+}
+
+func TestANodeThatIsCutOffFromTheStoreRefusesARevokedToken(t *testing.T) {
+	t.Parallel()
+	endpoints, asNode, _, cut := startWithStoreCut(t)
 	atA := api.NewAccessClient(dialTLS(t, endpoints[0], asNode))
 	issue := func(principal string) (token accessToken) {
 		await(t, "a makes a token", func() bool {

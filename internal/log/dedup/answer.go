@@ -45,8 +45,8 @@ func (a Answer) Err() *api.Error {
 		if a == refusedByStandby {
 			return api.Errorf(a.Code, "the log is a standby, and takes no appends until 'switchyard log promote'")
 		}
-		return fail("to raise the fence above %d takes an access token that grants fence on the log, "+
-			"and no append may raise it to 2^64 - 1, which only 'switchyard log stop' sets", a.Value)
+		return fail("to raise the fence above %d takes an access token that grants fence on the log, and to append to a database's log takes admin; "+
+			"only 'switchyard log stop' sets the fence 2^64 - 1", a.Value)
 	case api.Error_STOPPED:
 		return fail("this batch was not appended, because an earlier one in its pipeline failed")
 	case api.Error_TOKEN_REUSED:

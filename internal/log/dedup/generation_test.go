@@ -97,3 +97,15 @@ func TestAFullTableRefusesNoStop(t *testing.T) {
 	require.Equal(t, r.State, r.draft.State())
 	require.Equal(t, full, r.Bytes())
 }
+
+func TestTheDraftJudgesWhetherOnlyAdminsMayAppend(t *testing.T) {
+	r := newRig(DefaultLimits)
+	early, late := inGeneration(1, 0, 0), inGeneration(2, 0, 0)
+	early.Verdict, late.Verdict = batch.FromNonAdmin, batch.FromNonAdmin
+	require.False(t, r.send(early).Failed())
+
+	r.draft.AdminsOnly = true
+	require.Equal(t, api.Error_FORBIDDEN, r.send(late).Code)
+	require.False(t, r.send(early).Failed(), "a retry")
+	require.False(t, r.send(inGeneration(3, 0, 0)).Failed(), "an admin")
+}

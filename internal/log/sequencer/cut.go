@@ -87,6 +87,7 @@ func (s *Sequencer) prepareDraft(now time.Time) (room dedup.Room) {
 	d := s.draft
 	d.Ceiling, room = s.host.ceiling(s.log.Name(), s.dedupState, now)
 	d.IsCopy, d.Branch, d.Admit = s.Segment.Source != nil, s.log.Chain.ID, s.admitter(now)
+	d.AdminsOnly = s.log.Chain.Policy.AdminsOnly
 	return room
 }
 

@@ -48,7 +48,7 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 func (s *Server) appendRecord(ctx context.Context, log engine.Log, req *api.AppendRequest, record batch.Record, share *share) (position uint64, _ error) {
 	terms := terms{
 		settled: req.Settled, pipelineStart: req.GetPipelineStart(), independent: req.PipelineStart == nil,
-		mayRaiseFence: auth.From(ctx).May(auth.Fence, req.Log),
+		mayRaiseFence: auth.From(ctx).May(auth.Fence, req.Log), isAdmin: auth.From(ctx).May(auth.Admin, req.Log),
 	}
 	for {
 		w, err := s.writerFor(ctx, log, req.Writer)

@@ -116,7 +116,14 @@ func (s *Server) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api
 		policy.Archive = chain.Destination{Protocol: api.ArchiveProtocol, Location: p.ArchiveTo, Mirror: p.ArchiveMirror}
 		policy.ArchiveAfter = p.ArchiveAfter.AsDuration()
 	}
-	return change(ctx, s, metastore.PolicyChange, req.Log, req, recorded[api.SetPolicyResponse](s, ref(req)), func(t *loop.Task) (*api.SetPolicyResponse, error) {
+	again := func(t *loop.Task) (*api.SetPolicyResponse, error) {
+		response, err := recorded[api.SetPolicyResponse](s, ref(req))(t)
+		if err == nil && policy.AdminsOnly {
+			err = s.Engine.AwaitReserved(t, ref(req))
+		}
+		return response, err
+	}
+	return change(ctx, s, metastore.PolicyChange, req.Log, req, again, func(t *loop.Task) (*api.SetPolicyResponse, error) {
 		if err := s.mayArchive(ctx, t, req.Log, p.GetArchiveTo(), p.GetArchiveMirror()); err != nil {
 			return nil, err
 		}

@@ -63,7 +63,7 @@ func (w *writer) stale() bool { return w.own && time.Since(w.used) > w.window/2 
 type terms struct {
 	settled, pipelineStart uint64
 	independent            bool
-	mayRaiseFence          bool
+	mayRaiseFence, isAdmin bool
 }
 
 // stamp gives a record its token, and its request's terms.
@@ -73,6 +73,9 @@ func (w *writer) stamp(r *batch.Record, t terms) {
 	}
 	r.Writer, r.Epoch, r.HasEpoch, r.Named = w.id, w.epoch, w.hasEpoch, w.named
 	r.Settled, r.PipelineStart, r.MayNotRaise = t.settled, t.pipelineStart, !t.mayRaiseFence
+	if !t.isAdmin {
+		r.Verdict = batch.FromNonAdmin
+	}
 	if t.independent && w.named && t.pipelineStart > 0 && r.Sequence < batch.Independent {
 		r.PipelineStart |= batch.Independent
 	} else if t.independent {

@@ -46,6 +46,10 @@ const (
 	Promotion
 )
 
+// FromNonAdmin takes the place of the verdict in an undecided append whose caller is no admin of the
+// log. It becomes the verdict if the log is only for its admins.
+const FromNonAdmin = Forbidden
+
 // A Record is one atomic append: as a gateway submits it, and with its verdict
 // as a batch holds it. One whose condition failed has lost its entries.
 type Record struct {
