@@ -240,3 +240,26 @@ func TestABatchThatMayHaveFailedIsNeverSaidToHaveLanded(t *testing.T) {
 	require.Equal(t, Answer{Code: api.Error_EXPIRED}, r.send(stopped))
 	require.Equal(t, api.Error_ALREADY_LANDED, r.send(record(2, 2, 2)).Code, "nothing has failed since its pipeline started")
 }
+
+func TestAFullTableLetsAKnownWriterHaveManyBatchesInFlight(t *testing.T) {
+	limits := DefaultLimits
+	limits.Bytes = 1 << 20
+	for _, ceiling := range []int{0, 512 << 10} {
+		r := newRig(limits)
+		r.draft.Ceiling = ceiling
+		known := r.newWriter(0, true)
+		r.send(known)
+		r.flood(0, true)
+
+		const inFlight = 1000
+		for known.Sequence = 1; known.Sequence < 3*inFlight; known.Sequence++ {
+			known.Settled = max(known.Sequence, inFlight+1) - inFlight
+			require.Zero(t, r.send(known).Code, "batch %d under a ceiling of %d", known.Sequence, ceiling)
+		}
+		require.Equal(t, api.Error_REFUSED, r.send(r.newWriter(0, true)).Code)
+
+		r.draft.Ceiling = 1
+		known.Settled++
+		require.Zero(t, r.send(known).Code, "it needs no more room than it has")
+	}
+}
