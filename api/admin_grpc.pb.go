@@ -95,7 +95,7 @@ type AdminClient interface {
 	SetQuota(ctx context.Context, in *SetQuotaRequest, opts ...grpc.CallOption) (*SetQuotaResponse, error)
 	// DeleteQuota removes a quota, if it exists. It needs the grant "cluster".
 	DeleteQuota(ctx context.Context, in *DeleteQuotaRequest, opts ...grpc.CallOption) (*DeleteQuotaResponse, error)
-	// ListQuotas returns the quotas and their use, with or without the metadata store.
+	// ListQuotas returns the quotas and their use. It needs the metadata store.
 	// A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
 	ListQuotas(ctx context.Context, in *ListQuotasRequest, opts ...grpc.CallOption) (*ListQuotasResponse, error)
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else
@@ -434,7 +434,7 @@ type AdminServer interface {
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	// DeleteQuota removes a quota, if it exists. It needs the grant "cluster".
 	DeleteQuota(context.Context, *DeleteQuotaRequest) (*DeleteQuotaResponse, error)
-	// ListQuotas returns the quotas and their use, with or without the metadata store.
+	// ListQuotas returns the quotas and their use. It needs the metadata store.
 	// A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
 	ListQuotas(context.Context, *ListQuotasRequest) (*ListQuotasResponse, error)
 	// AcceptLoss gives up the part of one segment that cannot be read. Nothing else

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"context"
 	"crypto/tls"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +30,16 @@ func TestANodeThatIsCutOffFromTheStoreLetsNoAppenderIntoAReservedLog(t *testing.
 	_, err := atC.Append(bounded(t), []byte("after"))
 	requireError(t, api.Error_FORBIDDEN, err)
 	requireAppend(t, operator.Log("config"), "an admin's", 1)
+}
+
+func TestANodeThatIsCutOffFromTheStoreListsNoOldQuotas(t *testing.T) {
+	t.Parallel()
+	endpoints, asNode, _, cut := startWithStoreCut(t)
+	cut()
+	must(dial(t, endpoints[:2], client.WithTLS(asNode)).SetQuota(bounded(t), "acme-*", client.BytesPerSecond(1<<20)))(t)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := api.NewAdminClient(dialTLS(t, endpoints[2], asNode)).ListQuotas(ctx, new(api.ListQuotasRequest))
+	require.Error(t, err)
 }

@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"context"
-	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -41,7 +40,9 @@ func (s *Server) DeleteQuota(ctx context.Context, req *api.DeleteQuotaRequest) (
 // ListQuotas implements [api.AdminServer].
 func (s *Server) ListQuotas(ctx context.Context, _ *api.ListQuotasRequest) (*api.ListQuotasResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.ListQuotasResponse, error) {
-		_ = t.Within(time.Second, s.Engine.Store.Sync) // While the store is down, the mirror has the quotas that are in force.
+		if err := s.Engine.Store.Sync(t); err != nil {
+			return nil, err
+		}
 		caller, ledger, response := auth.From(ctx), s.Engine.Sequencers.Quotas, new(api.ListQuotasResponse)
 		ledger.Refresh(t)
 		for i, pattern := range ledger.Patterns() {

@@ -295,7 +295,7 @@ class AdminServicer:
         raise NotImplementedError('Method not implemented!')
 
     def ListQuotas(self, request, context):
-        """ListQuotas returns the quotas and their use, with or without the metadata store.
+        """ListQuotas returns the quotas and their use. It needs the metadata store.
         A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)

@@ -83,7 +83,7 @@ class AdminStub:
     DeleteQuota: _grpc.UnaryUnaryMultiCallable[_admin_pb2.DeleteQuotaRequest, _admin_pb2.DeleteQuotaResponse]
     """DeleteQuota removes a quota, if it exists. It needs the grant "cluster"."""
     ListQuotas: _grpc.UnaryUnaryMultiCallable[_admin_pb2.ListQuotasRequest, _admin_pb2.ListQuotasResponse]
-    """ListQuotas returns the quotas and their use, with or without the metadata store.
+    """ListQuotas returns the quotas and their use. It needs the metadata store.
     A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
     """
     AcceptLoss: _grpc.UnaryUnaryMultiCallable[_admin_pb2.AcceptLossRequest, _admin_pb2.AcceptLossResponse]
@@ -164,7 +164,7 @@ class AdminAsyncStub(AdminStub):
     DeleteQuota: _aio.UnaryUnaryMultiCallable[_admin_pb2.DeleteQuotaRequest, _admin_pb2.DeleteQuotaResponse]  # type: ignore[assignment]
     """DeleteQuota removes a quota, if it exists. It needs the grant "cluster"."""
     ListQuotas: _aio.UnaryUnaryMultiCallable[_admin_pb2.ListQuotasRequest, _admin_pb2.ListQuotasResponse]  # type: ignore[assignment]
-    """ListQuotas returns the quotas and their use, with or without the metadata store.
+    """ListQuotas returns the quotas and their use. It needs the metadata store.
     A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
     """
     AcceptLoss: _aio.UnaryUnaryMultiCallable[_admin_pb2.AcceptLossRequest, _admin_pb2.AcceptLossResponse]  # type: ignore[assignment]
@@ -350,7 +350,7 @@ class AdminServicer(metaclass=_abc_1.ABCMeta):
         request: _admin_pb2.ListQuotasRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_admin_pb2.ListQuotasResponse, _abc.Awaitable[_admin_pb2.ListQuotasResponse]]:
-        """ListQuotas returns the quotas and their use, with or without the metadata store.
+        """ListQuotas returns the quotas and their use. It needs the metadata store.
         A caller sees a quota if it has a grant on all of the quota's logs, or the grant "metrics".
         """
 
