@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -101,6 +102,26 @@ func TestALateCreationDoesNothingOnceItsRetryHasBeenRefused(t *testing.T) {
 		require.Nil(t, s.a.Chain("new"))
 		attempt.Since = s.store.Revision()
 		require.NoError(t, s.a.Attempt(s.Task, attempt, create))
+	})
+}
+
+func TestARefusedCreationMakesOnlyItsOwnPrincipalsLate(t *testing.T) {
+	scenario(t, func(s *stage) {
+		s.b.LearnClusterVersion(version.V5)
+		acme := metastore.Attempt{Kind: metastore.Creation, Name: "new", Principal: "acme", Since: s.store.Revision()}
+		bolt := acme
+		bolt.Principal = "bolt"
+		refusal := api.Errorf(api.Error_INVALID, "too many logs")
+		require.Equal(t, refusal, s.b.Attempt(s.Task, acme, func() error { return refusal }))
+
+		create := func() error {
+			first := *s.a.Chain("log").Open()
+			first.ID++
+			_, err := s.a.Create(s.Task, "new", chain.Create(chain.SwapRequest{ID: 1}, first))
+			return err
+		}
+		require.Equal(t, api.Error_STALE, api.AsError(s.a.Attempt(s.Task, acme, create)).GetCode())
+		require.NoError(t, s.a.Attempt(s.Task, bolt, create))
 	})
 }
 

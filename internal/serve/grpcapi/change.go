@@ -56,7 +56,7 @@ func change[T any](ctx context.Context, s *Server, kind metastore.ChangeKind, na
 	if req.GetAttempt().GetRevision() == 0 && destructive(req) {
 		return *new(T), errNoRevision
 	}
-	attempt := metastore.Attempt{Kind: kind, Name: name, ID: changeID(req)}
+	attempt := metastore.Attempt{Kind: kind, Name: name, ID: changeID(req), Principal: auth.From(ctx).Principal()}
 	if cursor, ok := req.(interface{ GetName() string }); ok {
 		attempt.Cursor = cursor.GetName()
 	}
