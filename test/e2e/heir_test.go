@@ -160,11 +160,17 @@ func TestAPromotionWhoseTokenLapsesDoesNotDenyItsStop(t *testing.T) {
 		reset.Store(err == nil && method == api.Log_ResetFence_FullMethodName)
 		return err
 	}
-	lapsing := dial(t, c.Endpoints(), client.WithDialOptions(grpc.WithUnaryInterceptor(lapses)))
+	lapsing := dialWith(t, c.Endpoints(), client.WithDialOptions(grpc.WithUnaryInterceptor(lapses)))
 
 	copier := logcopy.Copier{Source: &logcopy.Log{Client: lapsing, Name: "orders"}, Target: &logcopy.Log{Client: c.client, Name: "west"}, Timeout: time.Minute}
 	_, mayBeStopped, err := copier.SwitchOver(bounded(t))
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
 	require.True(t, mayBeStopped)
 	requireStopped(t, source)
+}
+
+func dialWith(t *testing.T, endpoints []string, options ...client.Option) *client.Client {
+	c := must(client.Dial(endpoints, options...))(t)
+	t.Cleanup(func() { c.Close() })
+	return c
 }

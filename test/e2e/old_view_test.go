@@ -15,14 +15,14 @@ import (
 func TestANodeThatIsCutOffFromTheStoreLetsNoAppenderIntoAReservedLog(t *testing.T) {
 	t.Parallel()
 	endpoints, asNode, _, cut := startWithStoreCut(t)
-	operator := dial(t, endpoints[:2], client.WithTLS(asNode))
+	operator := dialWith(t, endpoints[:2], client.WithTLS(asNode))
 	require.NoError(t, operator.CreateLog(bounded(t), "config", &api.Layout{Nodes: []string{"a", "b"}, Pin: new(true)}))
 	var token *api.CreateAccessTokenResponse
 	await(t, "a makes a token", func() bool {
 		token, _ = api.NewAccessClient(dialTLS(t, endpoints[0], asNode)).CreateAccessToken(bounded(t), &api.CreateAccessTokenRequest{Principal: "app", Grants: []string{"append:config"}})
 		return token != nil
 	})
-	atC := dial(t, endpoints[2:], client.WithTLS(&tls.Config{RootCAs: asNode.RootCAs}), client.WithAccessToken(token.Text)).Log("config")
+	atC := dialWith(t, endpoints[2:], client.WithTLS(&tls.Config{RootCAs: asNode.RootCAs}), client.WithAccessToken(token.Text)).Log("config")
 	requireAppend(t, atC, "before", 0)
 
 	cut()
@@ -36,7 +36,7 @@ func TestANodeThatIsCutOffFromTheStoreListsNoOldQuotas(t *testing.T) {
 	t.Parallel()
 	endpoints, asNode, _, cut := startWithStoreCut(t)
 	cut()
-	must(dial(t, endpoints[:2], client.WithTLS(asNode)).SetQuota(bounded(t), "acme-*", client.BytesPerSecond(1<<20)))(t)
+	must(dialWith(t, endpoints[:2], client.WithTLS(asNode)).SetQuota(bounded(t), "acme-*", client.BytesPerSecond(1<<20)))(t)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
