@@ -34,21 +34,28 @@ type cuttable struct {
 }
 
 func startCuttable(t *testing.T, nodes int, nodeArgs ...string) *cuttable {
+	c := cuttableOf(t, localcluster.Config{Nodes: nodes, NodeArgs: nodeArgs}, start)
+	c.awaitAllHealthy(t)
+	return c
+}
+
+// cuttableOf has begin start a cluster whose links can be cut.
+func cuttableOf(t *testing.T, config localcluster.Config, begin func(*testing.T, localcluster.Config) *cluster) *cuttable {
 	if runtime.GOOS != "linux" {
 		t.Skip("cutting links needs /proc")
 	}
 	n, err := partition.New()
 	require.NoError(t, err)
 	t.Cleanup(n.Close)
-	c := start(t, localcluster.Config{Nodes: nodes, NodeArgs: nodeArgs, Advertise: func(name string, port int) int {
+	config.Advertise = func(name string, port int) int {
 		front, err := n.Front(name, port)
 		require.NoError(t, err)
 		return front
-	}})
+	}
+	c := begin(t, config)
 	for _, p := range c.Nodes() {
 		n.Know(p.Name, p.PID())
 	}
-	c.awaitAllHealthy(t)
 	return &cuttable{c, n}
 }
 

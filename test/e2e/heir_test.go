@@ -137,10 +137,10 @@ func TestASourceThatWasTakenForLostLearnsItsHeir(t *testing.T) {
 func TestNothingThatIsFullRefusesAPromotion(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
-	run, source, west := c.command(t), c.createLog(t, "orders", nil, "first"), c.client.Log("west")
+	run, source, west := c.command(t), c.createLog(t, "orders", nil, strings.Repeat("large", 20_000)), c.client.Log("west")
 	keepStandby(t, run, west, 1)
 	fillCursors(t, source)
-	run.ok("quota", "set", "orders", "--stored-bytes", "1B")
+	run.ok("quota", "set", "orders", "--stored-bytes", "64KiB")
 
 	run.ok("log", "promote", "west", "--yes")
 	requireHeir(t, source, west)
@@ -163,6 +163,7 @@ func TestAPromotionWhoseTokenLapsesDoesNotDenyItsStop(t *testing.T) {
 	lapsing := dialWith(t, c.Endpoints(), client.WithDialOptions(grpc.WithUnaryInterceptor(lapses)))
 
 	copier := logcopy.Copier{Source: &logcopy.Log{Client: lapsing, Name: "orders"}, Target: &logcopy.Log{Client: c.client, Name: "west"}, Timeout: time.Minute}
+	copier.OnProgress, copier.OnWarning = func(logcopy.Progress) {}, func(error) {}
 	_, mayBeStopped, err := copier.SwitchOver(bounded(t))
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
 	require.True(t, mayBeStopped)

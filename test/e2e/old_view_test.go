@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"crypto/tls"
 	"testing"
 	"time"
 
@@ -10,26 +9,37 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
-func TestANodeThatIsCutOffFromTheStoreLetsNoAppenderIntoAReservedLog(t *testing.T) {
+func TestANodeThatWasCutOffLetsNoAppenderIntoAReservedLog(t *testing.T) {
 	t.Parallel()
-	endpoints, asNode, _, cut := startWithStoreCut(t)
-	operator := dialWith(t, endpoints[:2], client.WithTLS(asNode))
-	require.NoError(t, operator.CreateLog(bounded(t), "config", &api.Layout{Nodes: []string{"a", "b"}, Pin: new(true)}))
-	var token *api.CreateAccessTokenResponse
-	await(t, "a makes a token", func() bool {
-		token, _ = api.NewAccessClient(dialTLS(t, endpoints[0], asNode)).CreateAccessToken(bounded(t), &api.CreateAccessTokenRequest{Principal: "app", Grants: []string{"append:config"}})
-		return token != nil
+	var secure *secureCluster
+	c := cuttableOf(t, localcluster.Config{Nodes: 4}, func(t *testing.T, config localcluster.Config) *cluster {
+		secure = startSecure(t, config)
+		return secure.cluster
 	})
-	atC := dialWith(t, endpoints[2:], client.WithTLS(&tls.Config{RootCAs: asNode.RootCAs}), client.WithAccessToken(token.Text)).Log("config")
-	requireAppend(t, atC, "before", 0)
+	c.awaitHealthy(t)
+	c.createLog(t, "config", &api.Layout{Nodes: []string{"n1", "n2", "n3"}, Pin: new(true)})
+	gateway, app := c.Node("n4"), secure.issue(t, "app", "append:config")
+	requireAppend(t, secure.as(t, app.option(), gateway.Endpoint).Log("config"), "before", 0)
+	stream := must(api.NewLogClient(dialTLS(t, gateway.Endpoint, secure.trust)).AppendStream(app.on(bounded(t))))(t)
 
-	cut()
-	must(operator.Log("config").EditPolicy(bounded(t), func(p *api.Policy) { p.AdminsOnly = true }))(t)
-	_, err := atC.Append(bounded(t), []byte("after"))
-	requireError(t, api.Error_FORBIDDEN, err)
-	requireAppend(t, operator.Log("config"), "an admin's", 1)
+	heal := c.cutOff(gateway)
+	log := dialWith(t, c.Endpoints()[:3], c.ClientOptions()...).Log("config")
+	must(log.EditPolicy(bounded(t), func(p *api.Policy) { p.AdminsOnly = true }))(t)
+	late := &api.AppendStreamRequest{Log: "config", Writer: &api.Writer{Name: "till"}, Bind: true, Batches: []*api.Batch{{Entries: [][]byte{[]byte("after")}}}}
+	_, _ = stream.Send(late), stream.CloseSend() // The node may have ended the stream, for being cut off.
+	response, err := stream.Recv()
+	for err == nil && response.StreamId == 0 { // The ID comes as the node lets the batch in.
+		response, err = stream.Recv()
+	}
+	for heal(); err == nil; {
+		_, err = stream.Recv()
+	}
+
+	must(log.Append(bounded(t), []byte("an admin's")))(t)
+	require.Equal(t, []string{"before", "an admin's"}, readAll(t, log))
 }
 
 func TestANodeThatIsCutOffFromTheStoreListsNoOldQuotas(t *testing.T) {
