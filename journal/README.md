@@ -840,3 +840,15 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [The runbook's rescue backup fails on a cluster with TLS](bugs/rescue-needs-as-node.md) | A model testing the operator's tools, a wrong document | Fixed |
 | [A Kafka consumer with a bare offset goes on in another history, or in a later log of the name](bugs/kafka-bare-offset.md) | Found by reading, a wrong answer | **Partly fixed** |
 | [A Kafka producer that the log has forgotten repeats what it had in flight](bugs/kafka-first-batch-repeats.md) | Found by reading, a wrong answer | **Partly fixed** |
+| [A second standby is promoted, and told that nothing is missing](bugs/second-heir.md) | Models testing the operator's tools and reviewing the design, a wrong answer | Fixed |
+| [`log promote` says that it has stopped nothing, when it has](bugs/promotion-denies-its-stop.md) | A model reviewing the design, a wrong answer | Fixed |
+| [The log after a promoted standby takes a leader that had been shut out](bugs/copy-hands-on-no-fence.md) | A model testing the clients, a wrong answer | Fixed |
+| [After the fence 2^64 − 2, the next log of the name looks stopped](bugs/inherited-fence-looks-stopped.md) | Models testing the clients and reviewing the design, a wrong answer | Fixed |
+| [The `fence` grant can stop a log](bugs/fence-grant-stops-log.md) | A model testing access, a hole in access | Fixed |
+| [The `append` grant is refused the fence that a tail check gives](bugs/append-grant-refused-present-fence.md) | A model testing access, a refusal | Fixed |
+| [A full deduplication table starves a known writer, and refuses a stop](bugs/full-table-refuses-more-than-newcomers.md) | Models testing the limits and reviewing the design, a stall | Fixed |
+| [`log promote` shows the operator's token to an address that a tenant chose](bugs/promotion-shows-token-to-tenant.md) | A model testing access, a hole in access | Fixed |
+| [A tenant writes escape sequences to an operator's terminal](bugs/tenant-steers-terminal.md) | A model testing access, a hole in access | Fixed |
+| [A node that was cut off lets an appender into a database's log](bugs/cut-off-node-ignores-admins-only.md) | A model testing access, a hole in access | Fixed |
+| [A node that is cut off gives an old list of quotas](bugs/quota-list-is-stale.md) | A model recording requests under faults, a wrong answer | Fixed |
+| [One team's refused creations keep another from creating its log](bugs/refused-creations-block-another.md) | A model testing access, a stall | Fixed |
