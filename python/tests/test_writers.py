@@ -164,7 +164,7 @@ def test_what_may_have_landed_in_a_deleted_log_does_not_land_in_the_next(
 
 
 def test_a_new_generation_shuts_out_the_writers_of_the_last(log: switchyard.Log) -> None:
-    unfenced, mistake = log.writer(), (1 << 64) - 1
+    unfenced, mistake = log.writer(), (1 << 64) - 2
     unfenced.append(b"before any leader")
     log.append(fence=mistake)
     with pytest.raises(errors.Fenced):

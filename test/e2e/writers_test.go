@@ -267,7 +267,9 @@ func TestAFenceNeedsItsGrantAndAnAdminCanResetIt(t *testing.T) {
 	requireAppend(t, app, "the fence has not moved", 0)
 	unfenced, leader := app.NewWriter(), leaders.NewWriter()
 	must(unfenced.Append(bounded(t), entry("before any leader")))(t)
-	must(leader.Append(bounded(t), client.Batch{Fence: 1<<64 - 1}))(t)
+	_, err = leaders.NewWriter().Append(bounded(t), client.Batch{Fence: api.StopFence})
+	require.ErrorIs(t, err, client.ErrForbidden, "only an admin stops a log")
+	must(leader.Append(bounded(t), client.Batch{Fence: api.StopFence - 1}))(t)
 	_, err = app.Append(bounded(t), []byte("shut out"))
 	require.ErrorIs(t, err, client.ErrFenced)
 
@@ -281,7 +283,7 @@ func TestAFenceNeedsItsGrantAndAnAdminCanResetIt(t *testing.T) {
 	_, err = unfenced.Append(bounded(t), entry("of the old generation"))
 	require.ErrorIs(t, err, client.ErrFenced)
 	for _, old := range []*client.Writer{leader, leaders.NewWriter()} {
-		_, err = old.Append(bounded(t), client.Batch{Fence: 1<<64 - 1})
+		_, err = old.Append(bounded(t), client.Batch{Fence: api.StopFence - 1})
 		require.ErrorIs(t, err, client.ErrFenced)
 	}
 	must(leader.Resume().Append(bounded(t), client.Batch{Fence: 1, Generation: 1}))(t)
