@@ -32,5 +32,8 @@ func (s Fixed) Client(uint64) (*etcd.Client, error) { return s.client, nil }
 // Holders names no nodes.
 func (Fixed) Holders(uint64) loglet.Holders { return loglet.Holders{Majority: true} }
 
+// Absent lists no member.
+func (Fixed) Absent(uint64) []string { return nil }
+
 // Swamped is never so.
 func (Fixed) Swamped() bool { return false }

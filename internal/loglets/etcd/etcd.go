@@ -62,6 +62,8 @@ type Cluster interface {
 	Client(generation uint64) (*etcd.Client, error)
 	// Holders says which nodes run a generation's members.
 	Holders(generation uint64) loglet.Holders
+	// Absent lists the endpoints of a generation's members whose nodes are down.
+	Absent(generation uint64) []string
 	// Swamped reports whether some member holds too many entries in memory.
 	Swamped() bool
 }

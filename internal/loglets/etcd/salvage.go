@@ -9,12 +9,14 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
 // aheadTimeout is how long the other members have to show a batch that the first one asked lacks.
-const aheadTimeout = 500 * time.Millisecond
+// It outlasts one attempt, which then says whether only members that are down were silent.
+const aheadTimeout = 3 * etcd.Silence / 2
 
 var _ loglet.Prover = (*Loglet)(nil)
 
@@ -31,7 +33,9 @@ func (l *Loglet) Committed(t *loop.Task, p loglet.Placement) (loglet.Offset, err
 	var last int64
 	for at := extent.Commit; ; at++ {
 		found, err := l.readRemains(t, p, at, at+1, aheadTimeout)
-		if err != nil {
+		if errors.Is(err, etcd.ErrSilent) || errors.Is(err, loop.ErrTimeout) {
+			return extent.Commit, err
+		} else if err != nil {
 			return extent.Commit, nil
 		}
 		if last != 0 && found.Kvs[0].CreateRevision > last {
@@ -57,6 +61,8 @@ func (l *Loglet) Held(t *loop.Task, p loglet.Placement, at loglet.Offset) (held 
 			held = append(held, loglet.Span{From: at, To: at + loglet.Offset(len(batches))})
 			at += loglet.Offset(len(batches))
 			continue
+		} else if errors.Is(err, etcd.ErrSilent) {
+			return held, err
 		}
 		if len(held) > 0 || errors.Is(err, errBeyondRemains) { // Some member answers, so the count will come.
 			_, _ = counting.Wait(t)
@@ -74,9 +80,9 @@ var errBeyondRemains = errors.New("the etcd protocol has no majority, and none o
 // readRemains reads some batches while there is no majority. An accepted loss reads beyond the last
 // batch many times, so this fails as soon as every member that can be reached has said that it has none.
 func (l *Loglet) readRemains(t *loop.Task, p loglet.Placement, from, to loglet.Offset, limit time.Duration) (*pb.RangeResponse, error) {
-	k := keysOf(p)
+	k, absent := keysOf(p), l.cluster.Absent(metastore.EtcdGeneration(p))
 	found, err := persist(t, l, p, limit, func(ctx context.Context, c *etcd.Client) (*pb.RangeResponse, error) {
-		return c.ReadRemains(ctx, []byte(k.batch(from)), []byte(k.batch(to)))
+		return c.ReadRemains(ctx, []byte(k.batch(from)), []byte(k.batch(to)), absent)
 	})
 	if err == nil && len(found.Kvs) == 0 {
 		err = errBeyondRemains

@@ -2,10 +2,13 @@ package etcd_test
 
 import (
 	"fmt"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/switchyard-log/switchyard/internal/harness/etcdtest"
 	etcdloglet "github.com/switchyard-log/switchyard/internal/loglets/etcd"
@@ -16,6 +19,14 @@ import (
 
 // minority is a cluster that is known to have lost its majority.
 type minority struct{ etcdtest.Fixed }
+
+// bereft is a minority that knows which members are down.
+type bereft struct {
+	minority
+	absent []string
+}
+
+func (b bereft) Absent(uint64) []string { return b.absent }
 
 func (minority) Holders(uint64) loglet.Holders { return loglet.Holders{} }
 
@@ -79,4 +90,47 @@ func TestTheLastMemberShowsWhatLiesBehindAHoleAndWhereThatEnds(t *testing.T) {
 	})
 	require.Equal(t, []loglet.Span{{To: 12}, {From: 14, To: 20}}, held)
 	require.ErrorContains(t, beyond, "none of its remaining members has that batch", "an answer ends the read, and no timeout")
+}
+
+// A second member takes requests and answers none. It may have more batches, unless its node is down.
+func TestASilentMemberProvesNothingUnlessItsNodeIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := etcdtest.Start(t, etcd.Data)
+	n := newNode(t, cluster.Endpoints())
+	p, a := n.open()
+	for range 5 {
+		n.must(func(t *loop.Task) error { return appendAll(t, a, []byte("x"), 1) })
+	}
+	alone := etcdtest.Dial(t, cluster.Endpoints()[:1])
+	n.must(func(t *loop.Task) error { return etcdloglet.New(t.Loop, alone).CheckOpen(t, p) }) // It has caught up.
+	cluster.Members[1].Kill()
+	cluster.Members[2].Kill()
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, call grpc.ServerStream) error {
+		<-call.Context().Done()
+		return call.Context().Err()
+	}))
+	go func() { _ = server.Serve(mute) }()
+	defer server.Stop()
+	remains := minority{etcdtest.Dial(t, []string{cluster.Endpoints()[0], mute.Addr().String()})}
+
+	var unproven, unheld error
+	n.must(func(t *loop.Task) error {
+		_, unproven = loglet.Proven(t, etcdloglet.New(t.Loop, remains), p)
+		_, unheld = loglet.Held(t, etcdloglet.New(t.Loop, remains), p, 0)
+		return nil
+	})
+	require.Error(t, unproven)
+	require.Error(t, unheld)
+
+	var commit loglet.Offset
+	require.Eventually(t, func() bool { // The member that runs may be slow too.
+		n.must(func(t *loop.Task) error {
+			commit, unproven = loglet.Proven(t, etcdloglet.New(t.Loop, bereft{remains, []string{mute.Addr().String()}}), p)
+			return nil
+		})
+		return unproven == nil
+	}, time.Minute, 10*time.Millisecond)
+	require.EqualValues(t, 4, commit)
 }

@@ -316,6 +316,14 @@ func (p *Part) Holders(generation uint64) loglet.Holders {
 	return holders
 }
 
+// Absent lists the endpoints of a generation's members whose nodes are down.
+func (p *Part) Absent(generation uint64) []string {
+	if p.Host() == nil || generation != p.followed.Generation {
+		return nil
+	}
+	return p.Host().Absent()
+}
+
 // Swamped reports whether some member holds too many entries in memory.
 func (p *Part) Swamped() bool { return p.Host() != nil && p.Host().AnySwamped() }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -124,10 +125,14 @@ func (c *Client) ReadImmutable(ctx context.Context, from, to []byte, work time.D
 	return o.answer, o.err
 }
 
+// ErrSilent means that a member which is not known to be down has not answered in time.
+var ErrSilent = errors.New("a member of etcd may be up, and does not answer: wait for it, or stop its node")
+
 // ReadRemains is [Client.ReadImmutable] for a cluster that has lost its majority. It asks all members
 // at once, and takes the first answer that has any key. An empty answer says only that none of those
-// which can be reached has one. It fails if none answers, or if one that might have a key is silent.
-func (c *Client) ReadRemains(ctx context.Context, from, to []byte) (*pb.RangeResponse, error) {
+// which can be reached has one. It fails if none answers, and with [ErrSilent] if one is silent
+// whose endpoint is not among the absent.
+func (c *Client) ReadRemains(ctx context.Context, from, to []byte, absent []string) (*pb.RangeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Slowdown.Allow(Silence))
 	defer cancel()
 	ask := request[*pb.RangeResponse](func(ctx context.Context, r *route) (*pb.RangeResponse, error) {
@@ -146,10 +151,13 @@ func (c *Client) ReadRemains(ctx context.Context, from, to []byte) (*pb.RangeRes
 		}()
 	}
 	var empty *pb.RangeResponse
-	cause := errClosed
+	cause, silent := errClosed, slices.Clone(routes)
 	for range routes {
 		select {
 		case o := <-outcomes:
+			if o.err == nil || ctx.Err() == nil && status.Code(o.err) != codes.DeadlineExceeded {
+				silent = slices.DeleteFunc(silent, func(r *route) bool { return r == o.route })
+			}
 			if o.err != nil {
 				cause = o.err
 			} else if empty = o.answer; len(o.answer.Kvs) > 0 {
@@ -158,8 +166,10 @@ func (c *Client) ReadRemains(ctx context.Context, from, to []byte) (*pb.RangeRes
 		case <-ctx.Done():
 		}
 	}
-	if cause = cmp.Or(ctx.Err(), cause); empty == nil || ctx.Err() != nil {
-		return nil, fmt.Errorf("no member of etcd answers with those keys: %w", cause)
+	if slices.ContainsFunc(silent, func(r *route) bool { return !slices.Contains(absent, r.endpoint) }) {
+		return nil, ErrSilent
+	} else if empty == nil {
+		return nil, fmt.Errorf("no member of etcd answers with those keys: %w", cmp.Or(ctx.Err(), cause))
 	}
 	return empty, nil
 }

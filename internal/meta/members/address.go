@@ -47,6 +47,11 @@ func (h *Host) endpoints(memberships []etcd.Membership) []string {
 	return Endpoints(memberships, h.Endpoint)
 }
 
+// Absent lists the endpoints of the members whose nodes are not up.
+func (h *Host) Absent() []string {
+	return h.endpoints(slices.DeleteFunc(slices.Clone(h.State.Memberships), func(s etcd.Membership) bool { return h.Peers.Get(s.Name).Up }))
+}
+
 // moved has, by ID, the peer port of each membership whose member is not where the membership says.
 func (h *Host) moved(memberships []etcd.Membership) map[uint64]string {
 	moved := map[uint64]string{}
