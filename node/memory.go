@@ -48,7 +48,7 @@ type memory struct {
 	Address string `json:"address,omitempty"`
 	// FormerAddresses are those from which it has taken the node's name, latest first.
 	FormerAddresses []string `json:"former_addresses,omitempty"`
-	// RanAt is the address of its last start, and Moves are its last moves, unless an operator has vouched since. See moves.go.
+	// RanAt is the address of its last start, and Moves are its moves since an operator last vouched. See moves.go.
 	RanAt string       `json:"ran_at,omitempty"`
 	Moves []vouch.Move `json:"moves,omitempty"`
 	charter

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
 	"github.com/switchyard-log/switchyard/internal/meta/members"
@@ -31,7 +30,7 @@ func (r *incarnation) noteMove() error {
 			m.Moves = nil
 			return
 		}
-		m.Moves = append(slices.Clip(m.Moves[max(0, len(m.Moves)+1-keptAddresses):]), vouch.Move{Incarnation: own[len(own)-1].Incarnation, Nodes: m.Nodes})
+		m.Moves = vouch.WithMove(m.Moves, vouch.Move{Incarnation: own[len(own)-1].Incarnation, Nodes: m.Nodes})
 		for _, state := range []*members.State{&m.Members, &m.Etcd.Members} {
 			state.Moved = state.Own != 0 || state.Founding
 		}

@@ -29,6 +29,19 @@ type Move struct {
 	Nodes map[string]string `json:"nodes"`
 }
 
+// keptAddresses is how many of a disk's last moves keep their addresses.
+const keptAddresses = 16
+
+// WithMove adds a move to a disk's list, which forgets none: the first machine may still run. An
+// old move only loses its addresses, so no witness can vouch for its incarnation if none has yet.
+func WithMove(moves []Move, m Move) []Move {
+	moves = append(slices.Clone(moves), m)
+	for i := range len(moves) - keptAddresses {
+		moves[i].Nodes = nil
+	}
+	return moves
+}
+
 // movedMethod asks a witness to save a counter from a new machine, and so to shut out the old one.
 var movedMethod = rpc.Method[Counter, shutOut]{Name: "vouch.moved"}
 

@@ -27,6 +27,20 @@ func TestNoGroupVouchesForTheIncarnationThatAMoveLeftBehind(t *testing.T) {
 	require.True(t, a.Unrefuted(left, abc))
 }
 
+func TestADiskThatMovesOftenStillKnowsOfItsFirstMove(t *testing.T) {
+	w := newWorld("a", "b", "c")
+	first := w.nodes["a"].state.own.current().Incarnation
+	var moves []Move
+	for range 2 * keptAddresses {
+		moves = WithMove(moves, Move{Incarnation: w.nodes["a"].state.own.current().Incarnation})
+		w.start("a")
+	}
+	a := w.nodes["a"].state
+	a.moves = moves
+	w.run(1)
+	require.False(t, a.Unrefuted(first, abc))
+}
+
 // The disk of a is copied while its first incarnation runs, and the copy starts at a new address.
 func TestWitnessesVouchForAMovedDiskOnlyOnceTheOldMachineCannotServe(t *testing.T) {
 	recorded := map[string]string{"a": "a:1", "b": "b:1", "c": "c:1", "d": "d:1", "e": "e:1"}
