@@ -154,9 +154,11 @@ type askLoss func(segment uint64, giveUp *uint64) (*api.AcceptLossResponse, erro
 
 // findLoss finds what is lost in the range that the operator has named. Batches
 // without entries lie between two positions, and count at either end of the range.
+// So does a missing stretch that follows a lost range, which cannot be given up without it.
 func (l loss) findLoss(segments []*api.Segment, ask askLoss) (found losses, _ error) {
 	for _, s := range segments {
-		if s.End != nil && *s.End < l.from || !l.open && s.Start >= l.to && (s.End == nil || *s.End > l.to) {
+		followsLoss := missingStretch(s) && slices.ContainsFunc(found.ranges, func(lost loss) bool { return lost.to == s.Start })
+		if !followsLoss && (s.End != nil && *s.End < l.from || !l.open && s.Start >= l.to && (s.End == nil || *s.End > l.to)) {
 			continue
 		}
 		answer, err := ask(s.Number, nil)
@@ -174,8 +176,14 @@ func (l loss) findLoss(segments []*api.Segment, ask askLoss) (found losses, _ er
 	return found, nil
 }
 
+// missingStretch reports whether a segment stands for positions of which a restore has found no copy.
+func missingStretch(s *api.Segment) bool {
+	return s.Provisional && s.Protocol == "" && (s.End == nil || *s.End > s.Start)
+}
+
 // accept gives up what findLoss has found, if the operator has named exactly that. It goes
 // in the log's order, so that the next sequencer finds the sealed segments cut already.
+// But a missing stretch goes ahead of the segment before it, whose end is not settled until then.
 func (l loss) accept(log string, found losses, ask askLoss) (given losses, _ error) {
 	if len(found.ranges) > 1 || len(found.ranges) == 1 && !l.names(found.ranges[0]) {
 		return given, fmt.Errorf("--yes must name exactly what is lost:\n%s", strings.TrimSpace(found.describe(log, false)))
@@ -186,7 +194,18 @@ func (l loss) accept(log string, found losses, ask askLoss) (given losses, _ err
 	}
 	segments := slices.Concat(named, found.entryless, found.empty)
 	slices.SortFunc(segments, func(a, b *api.Segment) int { return cmp.Compare(a.Number, b.Number) })
-	for _, s := range segments {
+	order := slices.Clone(segments)
+	for i, s := range segments {
+		before := i - 1
+		for before >= 0 && slices.Contains(found.empty, segments[before]) {
+			before--
+		}
+		if missingStretch(s) && before >= 0 && segments[before].Provisional && segments[before].GetEnd() == s.Start {
+			order = slices.Insert(slices.Delete(order, i, i+1), slices.Index(order, segments[before]), s)
+		}
+	}
+	answers := map[*api.Segment]*api.AcceptLossResponse{}
+	for _, s := range order {
 		giveUp := s.End // It must not lose a position, whatever has failed since then.
 		if slices.Contains(named, s) {
 			giveUp = &l.from
@@ -195,7 +214,10 @@ func (l loss) accept(log string, found losses, ask askLoss) (given losses, _ err
 		if err != nil {
 			return given, fmt.Errorf("segment %d: %w", s.Number, err)
 		}
-		given.add(s, answer)
+		answers[s] = answer
+	}
+	for _, s := range segments {
+		given.add(s, answers[s])
 	}
 	return given, nil
 }

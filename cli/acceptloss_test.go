@@ -110,3 +110,23 @@ func TestAcceptLossSaysWhatIsNotCertainlyLost(t *testing.T) {
 	require.Contains(t, found, "has made no gap")
 	require.NotContains(t, found, "can be read")
 }
+
+func TestAcceptLossGivesUpAMissingStretchAheadOfTheSegmentBeforeIt(t *testing.T) {
+	segments := []*api.Segment{
+		{Number: 0, Start: 0, End: new(uint64(4)), Protocol: "quorum", Provisional: true},
+		{Number: 1, Start: 4, End: new(uint64(4)), Provisional: true},
+		{Number: 2, Start: 4, End: new(uint64(8)), Provisional: true},
+		{Number: 3, Start: 8, Protocol: "quorum"},
+	}
+	log := &damagedLog{lost: map[uint64]*api.AcceptLossResponse{0: {From: 2, To: 4}, 2: {From: 4, To: 8}}}
+	found, err := loss{from: 2, to: 4}.findLoss(segments, log.ask)
+	require.NoError(t, err)
+	_, err = loss{from: 2, to: 4}.accept("orders", found, log.ask)
+	require.ErrorContains(t, err, "switchyard log accept-loss orders --from 2 --to 8 --yes")
+	require.Empty(t, log.cut)
+
+	given, err := loss{from: 2, to: 8}.accept("orders", found, log.ask)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{2, 0}, log.cut)
+	require.Equal(t, "positions 2 to 8 are lost\n", given.describe("orders", true))
+}

@@ -663,7 +663,10 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [A restore from all the live disks calls their own backup or archive detached](bugs/own-inputs-called-detached.md) | Found by the simulator and in a review, an outage | Fixed |
 | [With two machines of three missing, a restore's question about its backup comes and goes](bugs/restore-question-flickers.md) | Found by the simulator, an outage | **Open** |
 | [A restore undoes an accepted loss before a missing segment](bugs/rebuild-undoes-entryless-cut.md) | Found by the simulator, an outage and a wrong answer | Fixed |
-| [A missing segment that is found undoes the accepted loss before it](bugs/found-segment-undoes-cut.md) | Found in a review, a wrong answer | **Open** |
+| [A missing segment that is found undoes the accepted loss before it](bugs/found-segment-undoes-cut.md) | Found in a review, a wrong answer | Fixed |
+| [Entries on machines that come late to a restore stay missing, or are given up](bugs/late-disk-entries-stay-missing.md) | Found by a model testing the operator's tools, a loss | Fixed |
+| [Without a majority, the `etcd` protocol takes a slow member for one that has nothing](bugs/slow-etcd-member-proves-loss.md) | Found by a model reading the code, a loss | Fixed |
+| [A disk forgets its oldest move](bugs/disk-forgets-oldest-move.md) | Found by a model reading the code, a possible loss | Fixed |
 | [With a memo, one older disk beside a reboot waits for an operator](bugs/memo-takes-older-for-damaged.md) | Found by the simulator, an outage | **Open** |
 | [In three simulated runs, a node with an older disk is taken at its word](bugs/older-disk-passes-unnoticed.md) | Found by the simulator, a mistake in its auditor | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |

@@ -199,6 +199,11 @@ func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp 
 			return lost, log.Chain.Refusal() // The nodes may have all of it.
 		}
 	}
+	if s := log.Chain.Segment(number); s != nil && log.Chain.Seeks(s) && !log.Chain.Recovering() {
+		if err := e.Rebuilder.Search(t, log.Chain); err != nil {
+			return lost, err
+		}
+	}
 	works := number == log.Chain.Open().Number && (!log.Chain.Recovering() && e.works(t, log) || decided(log.Chain))
 	sealed := number < log.Chain.Open().Number // An earlier attempt may have let the log go on just now.
 	if s := log.Chain.Segment(number); s != nil && (sealed || !works) {

@@ -54,7 +54,7 @@ func (b *Recorder) beyondChains(t *loop.Task, copies []uint64) []uint64 {
 			t.Breathe(len(ends))
 			if end := cmp.Or(s.End, s.Restored); end == nil || c.Recovery != nil {
 				ends[s.ID] = endless
-			} else {
+			} else if !c.Seeks(s) { // Or else the chain may never name the copy.
 				ends[s.ID] = end.Offset
 			}
 		}

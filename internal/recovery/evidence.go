@@ -252,10 +252,10 @@ func (e *evidence) addChains(store *metastore.Store) {
 	}
 }
 
-// unasked lists the places that may hold segments of the logs that are to be rebuilt, and are not yet in the evidence.
-func (e *evidence) unasked(t *loop.Task, store *metastore.Store) []chain.Destination {
+// unasked lists the places that are sought or may hold segments of the logs that are to be rebuilt, and are not yet in the evidence.
+func (e *evidence) unasked(t *loop.Task, store *metastore.Store, sought []chain.Destination) []chain.Destination {
 	e.addChains(store)
-	places := slices.Clone(e.anyLog)
+	places := slices.Concat(e.anyLog, sought)
 	for _, id := range slices.Sorted(maps.Keys(e.logs)) {
 		if l := e.logs[id]; l.ours && l.wanted(store) {
 			l.archives = l.findArchives(t)

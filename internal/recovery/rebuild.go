@@ -32,6 +32,7 @@
 //	choice.go                 how the next restore learns which begin such a log went on from
 //	unproven.go               what is intact, and would be given up with an accepted loss
 //	converge.go               whether it replaces the chain that another node has stored
+//	search.go                 what comes late for a log that has gone on without it
 //
 // Two rules keep ghosts out. A segment ends where its successor says, never where its
 // bytes stop. And the last segment found is taken to be the last only if a later
@@ -89,6 +90,9 @@ type Rebuilder struct {
 	lastAnswer time.Time
 	// weighed has, by each log's ID, the view from which this node last stored a chain, or found none to store.
 	weighed map[uint64]uint64
+	// searched has, by each log's ID, the view of its last search. The archives were last listed for one at relisted.
+	searched map[uint64]searchView
+	relisted time.Time
 	// failure says why the last round did not finish.
 	failure error
 	// So many rounds have begun and ended, and roundEnded is broadcast. hurried is set once this node is not to wait for its turn.
@@ -130,7 +134,7 @@ func Start(recorder *Recorder, witness Witness) *Rebuilder {
 	r := &Rebuilder{
 		Recorder: recorder, witness: witness,
 		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[listing]{}, weighed: map[uint64]uint64{},
-		readBack: map[site]bool{},
+		readBack: map[site]bool{}, searched: map[uint64]searchView{},
 	}
 	accountMethod.Serve(r.Endpoint, r.serveAccount)
 	copiesMethod.Serve(r.Endpoint, r.serveCopies)
@@ -157,7 +161,7 @@ func (r *Rebuilder) run(t *loop.Task) {
 	store := r.logs.Store
 	store.AwaitLoaded(t)
 	backoff := loop.Backoff{Min: minPause, Max: maxPause}
-	for began := t.Now(); store.Restoring(); {
+	for began := t.Now(); store.Restoring() || store.Seeking(t) != ""; {
 		r.news = false // The last round's failure stands until this one has ended, or it would come and go in status.
 		ahead := slices.IndexFunc(r.up(), func(p *health.Peer) bool { return p.Name == r.Name })
 		if ahead >= 0 && r.peers.Acquainted() && (r.hurried || t.Since(began) >= time.Duration(ahead)*turnEvery) {
@@ -176,13 +180,16 @@ func (r *Rebuilder) run(t *loop.Task) {
 // LookAgain lists the archives and the other places anew, and rebuilds the logs from that, before an operator gives up what was not found.
 // One of them may have just been mounted or started. It does not wait long for one that hangs.
 func (r *Rebuilder) LookAgain(t *loop.Task) {
-	if len(r.places) == 0 && r.ended > 0 {
-		return
+	if len(r.places) > 0 || r.ended == 0 {
+		r.lookAgain(t)
 	}
+}
+
+func (r *Rebuilder) lookAgain(t *loop.Task) {
 	awaitRound := func(t *loop.Task) {
 		r.hurried = true
 		r.wake()
-		for needed := r.begun + 1; r.ended < needed && r.logs.Store.Restoring(); {
+		for needed := r.begun + 1; r.ended < needed && r.nodes != nil; {
 			r.roundEnded.WaitFor(t, minPause)
 		}
 	}
@@ -215,8 +222,10 @@ func (r *Rebuilder) up() []*health.Peer {
 // round asks whoever has not answered, and rebuilds every log that is recovering or has no chain yet.
 func (r *Rebuilder) round(t *loop.Task) error {
 	store := r.logs.Store
-	if err := store.Sync(t); err != nil || !store.Restoring() {
+	if err := store.Sync(t); err != nil || !store.Restoring() && store.Seeking(t) == "" {
 		return err
+	} else if !store.Restoring() {
+		return r.searchRound(t)
 	}
 	r.askNodes(t)
 	r.compareDisks(t)
@@ -255,6 +264,9 @@ func (r *Rebuilder) round(t *loop.Task) error {
 		if err := r.rebuild(t, e, l); err != nil {
 			failures = append(failures, fmt.Errorf("log %q: %w", l.name, err))
 		}
+	}
+	if err := r.searchAll(t, e); err != nil {
+		failures = append(failures, err)
 	}
 	// Nothing else names the logs in such an archive, and a directory looks empty until it is mounted.
 	for _, url := range store.Restoration().Archives {
@@ -335,7 +347,8 @@ func (r *Rebuilder) askNodes(t *loop.Task) {
 
 // askPlaces goes on until it knows of no more: the segments at one place may name another.
 func (r *Rebuilder) askPlaces(t *loop.Task, e *evidence) {
-	for places := e.unasked(t, r.logs.Store); len(places) > 0; places = e.unasked(t, r.logs.Store) {
+	sought := r.soughtArchives(t)
+	for places := e.unasked(t, r.logs.Store, sought); len(places) > 0; places = e.unasked(t, r.logs.Store, sought) {
 		for _, place := range places {
 			if r.places[place] == nil {
 				r.places[place] = new(source[listing])

@@ -193,6 +193,7 @@ func (s *scenario) restore() {
 	s.engine = engine.New(s, engine.Config{
 		Self: metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: kv, Disk: copies,
 		Limits: dedup.DefaultLimits, Manifest: recovery.File{Found: manifest}, Logger: slog.New(slog.DiscardHandler),
+		SaveUnproven: func(name string, _ []byte) (string, error) { return name, nil },
 		Protocols: func(*engine.Engine) virtuallog.Protocols {
 			return virtuallog.Protocols{api.ArchiveProtocol: &s.archive}
 		},

@@ -395,6 +395,10 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 		record.Archives, record.Relinks, record.Salvages = old.Archives, old.Relinks, old.Salvages
 	} else {
 		record.Archives, record.Relinks, record.Salvages = archivesOf(t, c), relinksOf(t, c), withSalvages(t, nil, c)
+		if c.Seeking(t.Breathe) && old.leadsTo(c) {
+			// The chain cannot show what had been given up in the segments that it lacks.
+			record.Relinks, record.Salvages = withRelinks(old.Relinks, record.Relinks), withSalvages(t, old.Salvages, c)
+		}
 	}
 	return record
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -69,6 +70,33 @@ func (l *logEvidence) relink(s *chain.Segment) (link *chain.Link, found bool) {
 		}
 	}
 	return link, found
+}
+
+// mayBeGivenUp reports whether a relink may pass over a segment that no link leads to, and that
+// lies before a missing one. A relink has no number, so its segment may be any that is missing.
+func (w *walk) mayBeGivenUp(s *chain.Segment, missing chain.Link) bool {
+	passesOver := func(r Relink) bool {
+		if r.ID == s.ID || r.Previous != nil && r.Previous.Number >= s.Number {
+			return false
+		} else if d := w.e.segment(r.ID).description; d != nil {
+			return later(&d.Segment, s)
+		}
+		d := w.e.segment(s.ID).description
+		return r.ID == missing.ID || d != nil && (d.Previous == nil || d.Previous.ID != r.ID)
+	}
+	return s.Start < w.head.LostTo && slices.ContainsFunc(w.records, func(record LogRecord) bool { return slices.ContainsFunc(record.Relinks, passesOver) })
+}
+
+// uncut lowers a boundary of a segment to where an accepted loss has ended it, if that is sooner.
+func (w *walk) uncut(s *chain.Segment, end batch.Boundary) batch.Boundary {
+	for _, record := range w.records {
+		for _, r := range record.Relinks {
+			if r.Previous != nil && r.Previous.ID == s.ID && r.Previous.End.Offset < end.Offset {
+				end = r.Previous.End
+			}
+		}
+	}
+	return end
 }
 
 // endsSooner reports whether link a keeps less of a log than b. A nil link keeps nothing.

@@ -28,6 +28,8 @@ type walk struct {
 	segments []*chain.Segment
 	// skipped is a segment that the chain does without, and from whose link the walk goes on. See [walk.prependBefore].
 	skipped *chain.Segment
+	// floor, if set, is the segment at which a walk across a stand-in ends. See search.go.
+	floor *chain.Segment
 	// doubted is the ID of a segment whose remnant must not be kept: see [walk.setAsideForRemnant].
 	doubted uint64
 	// showing has the answers of [walk.shows].
@@ -272,7 +274,9 @@ func (w *walk) walkBack() {
 	for i := 0; ; i++ {
 		w.t.Breathe(i)
 		next := cmp.Or(w.skipped, w.segments[len(w.segments)-1])
-		w.skipped = nil
+		if w.skipped = nil; w.floor != nil && next.Number <= w.floor.Number {
+			return
+		}
 		link := w.previous(next)
 		if link == nil {
 			return
@@ -377,7 +381,8 @@ func (w *walk) sealed(link chain.Link) (_ *chain.Segment, whole bool) {
 	if s.Salvager != nil {
 		s.Moving = moving
 	}
-	return s, found.tail(1) >= link.End.Offset || w.awaited(s.Placement)
+	s.Sought = found.tail(1) < link.End.Offset
+	return s, !s.Sought || w.awaited(s.Placement)
 }
 
 // found reports whether those that have answered hold all of a sealed segment.
@@ -512,9 +517,8 @@ func (w *walk) prependBefore(before *chain.Segment, whole bool) {
 }
 
 // standIn returns one for such a stretch, and the segment before it as [walk.sealed] does, if there is one.
-// That has lost its successor, so it is trusted only up to its commit point, or to where an accepted loss has cut it.
+// That has lost its successor, so it is trusted only up to its commit point.
 func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool) {
-	was, kept := w.cutBefore(link)
 	var earlier []*chain.Segment
 	for _, s := range w.described {
 		earlier = append(earlier, &s.description.Segment)
@@ -523,29 +527,27 @@ func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool)
 		earlier = slices.AppendSeq(earlier, w.known.Segments.All())
 	}
 	earlier = slices.DeleteFunc(earlier, func(s *chain.Segment) bool {
-		return s.Number >= link.Number || s.Start > link.End.Position || s.Empty() || s.Unplaced() ||
-			w.emptied(s) || was != nil && s.Start < was.Start || kept != nil && s.Number <= kept.Number
+		return s.Number >= link.Number || s.Start > link.End.Position || s.Empty() || s.Unplaced() || w.emptied(s) || w.mayBeGivenUp(s, link)
 	})
 	slices.SortStableFunc(earlier, func(a, b *chain.Segment) int { return compareBools(later(b, a), later(a, b)) })
 
 	gap = &chain.Segment{Number: link.Number, ID: link.ID, Start: w.head.Trim, End: &link.End}
 	for _, s := range earlier {
-		if end := w.committed(s); end.Offset > 0 && end.Position <= link.End.Position {
+		if end := w.uncut(s, w.committed(s)); end.Offset > 0 && end.Position <= link.End.Position {
 			if end.Position > w.head.Trim {
 				before, whole = w.sealed(chain.Link{Number: s.Number, ID: s.ID, End: end})
 				gap.Start, gap.StartTime, before.Restored = end.Position, end.Time, &end
 			}
-			return gap, before, whole
+			break
 		}
 	}
-	if was != nil && was.Start > w.head.Trim {
-		gap.Start, gap.StartTime = was.Start, was.StartTime
-	}
-	if kept != nil && kept.End.Position > w.head.Trim {
-		before, whole = w.sealed(chain.Link{Number: kept.Number, ID: kept.ID, End: *kept.End})
-		before.Restored = new(*kept.End)
-	}
 	return gap, before, whole
+}
+
+// emptied reports whether the chain in the store keeps nothing of a segment, whatever its copies hold.
+func (w *walk) emptied(s *chain.Segment) bool {
+	known := w.inKnown(s.Number, s.ID)
+	return known != nil && known.Empty()
 }
 
 // findRemnant gives a stand-in the copies of its segment that have lost the description, if there are any.
@@ -609,6 +611,7 @@ func (w *walk) chain() (*chain.Chain, error) {
 	for _, s := range slices.Concat(w.described, w.leftOut) {
 		change.Head.Attempts = max(change.Head.Attempts, s.description.Segment.Attempt)
 	}
+	w.segments[0].Sought = false
 	for i, s := range change.Segments {
 		if i > 0 && change.Segments[i-1].Date.IsZero() || s.End == nil {
 			s.Date = time.Time{} // Segments are dated in order.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/cluster/vouch"
@@ -96,6 +97,11 @@ func (a *auditor) restoring(log *auditedLog, c *chain.Chain) bool {
 	if log != nil && log.chain.TrimPaused && c.Rebuild == log.chain.Rebuild && c.Open().Restored == nil && c.Trim > log.chain.Trim {
 		a.w.violate("restored log %s is trimmed before an operator has confirmed its cursors", c.Name)
 	}
+	if log != nil && c.Rebuild != log.chain.Rebuild && !log.chain.Recovering() && slices.Equal(c.Restores, log.chain.Restores) && len(c.Restores) > 0 {
+		a.searched(log.chain, c)
+		log.chain = c
+		return true
+	}
 	if log != nil && c.Rebuild != log.chain.Rebuild && c.Open().Restored == nil {
 		a.reopened(log, c)
 		return true
@@ -124,6 +130,19 @@ func (a *auditor) restoring(log *auditedLog, c *chain.Chain) bool {
 		}
 	}
 	return true
+}
+
+// searched checks a chain that has gained what a log lacked when it went on. It must keep all else, and every gap.
+func (a *auditor) searched(old, c *chain.Chain) {
+	for was := range old.Segments.All() {
+		s := c.Segment(was.Number)
+		if !was.Empty() && !old.Seeks(was) && (s == nil || s.ID != was.ID || s.Start != was.Start || !reflect.DeepEqual(s.End, was.End) || !reflect.DeepEqual(s.Placement, was.Placement)) {
+			a.w.violate("a search has changed segment %d of log %s, which was not sought", was.Number, c.Name)
+		}
+		if from, to := old.GivenUp(was.Number); was.Holes.Batches == 0 && from < to && from >= c.Trim && c.Holding(from).Start < to {
+			a.w.violate("a search has put position %d of log %s back, which was given up", from, c.Name)
+		}
+	}
 }
 
 // reopened checks a chain whose last segment a rebuild has left open for an ordinary seal, since one machine was missing.

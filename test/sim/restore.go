@@ -507,11 +507,7 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 			if err := e.ConfirmLog(t, ref); err != nil {
 				return err
 			}
-			var later error
-			for s := range held.Segments.All() {
-				if s.End == nil && later != nil {
-					return later
-				}
+			giveUp := func(s *chain.Segment) error {
 				lost, err := e.AcceptLoss(t, ref, s.Number, nil)
 				if lost.From < lost.To {
 					kept = min(kept, lost.From)
@@ -527,9 +523,16 @@ func (c *client) acceptLoss(t *loop.Task) (kept batch.Position) {
 						delete(c.audit.givenUpFrom, s.ID) // It has said that nothing was given up.
 					}
 				}
-				if err != nil && strings.Contains(err.Error(), "first bring back what follows it") {
-					later = err
-				} else if err != nil {
+				return err
+			}
+			for s := range held.Segments.All() {
+				err := giveUp(s)
+				if next := held.StandInAfter(s); err != nil && next != nil && strings.Contains(err.Error(), "first bring back what follows it") {
+					if err = giveUp(next); err == nil {
+						err = giveUp(s)
+					}
+				}
+				if err != nil {
 					return err
 				}
 			}

@@ -265,3 +265,64 @@ func TestAHolderThatReturnsRetiresOnlyOnceItHasSetItsEntriesAside(t *testing.T) 
 		})
 	}
 }
+
+// The three replicas are gone for good, with no restore. The holder runs throughout, and is asked to retire.
+func TestALossKeepsWhatOnlyARunningHolderHas(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 7, commit: api.CommitFast, upkeep: quickRepair}, func(s *scenario) {
+		s.awaitHolder()
+		holder := s.machine(s.chain().Open().Placement.Holder.Node)
+		others := s.allBut(s.n1, s.n2, s.n3, holder)
+		first, last, open := s.write(s.n1), s.write(s.n1), s.chain().Open().Number
+		for _, m := range s.machines[:3] {
+			m.kill()
+			m.wipe()
+		}
+		s.wait(10 * time.Second)
+		holder.leaving = true
+		s.retire(s.task, holder)
+		s.wait(time.Minute)
+		s.acceptLoss(others[0], new(batch.Position))
+		s.over = false
+		s.record.GaveUp(0)
+		s.awaitRetired(holder)
+		kept := s.chain().Segment(open)
+		s.expect(kept.End.Position > last.position() && kept.Holes.To <= first.position(), "the segment ends at %v, and has the holes %v", kept.End, kept.Holes)
+		s.over = true
+	})
+}
+
+// The holder misses a restore, and the loss of the log's end. Nobody has given up the segment that it held.
+func TestWhatALateHolderHasOfAMissingSegmentStaysInTheLog(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 7, commit: api.CommitFast}, func(s *scenario) {
+		s.awaitHolder()
+		holder := s.machine(s.chain().Open().Placement.Holder.Node)
+		others := s.allBut(s.n1, s.n2, s.n3, holder)
+		first, last, missing := s.write(s.n1), s.write(s.n1), s.chain().Open().Number
+		ring := holder.ring.Crash(nil)
+		s.succeed(s.swap(s.task, s.n1, chain.SwapRequest{Nodes: []string{others[0].name, others[1].name, others[2].name}, Pin: new(true)}, forever))
+		s.write(others[0])
+		s.wait(15 * time.Second)
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		holder.ring = ring
+		s.restore(nil, s.n1, s.n2, s.n3, holder)
+		s.n1.powered, s.n2.powered, s.n3.powered = true, true, true // So that no read waits for a timeout.
+		s.wait(15 * time.Second)
+		s.acceptLoss(others[0], new(batch.Position))
+		s.over = false
+		s.record.GaveUp(0)
+		s.awaitGoingOn()
+		s.bringBack([]*machine{holder})
+		s.wait(time.Minute)
+		_, err := ask(s.task, others[0], forever, func(t *loop.Task, n *node) (any, error) {
+			return n.engine.AcceptLoss(t, engine.Ref{Name: s.name}, missing, new(batch.Position))
+		})
+		s.succeed(err)
+		kept := s.chain().Segment(missing)
+		s.expect(kept.End.Position > last.position() && kept.Holes.To <= first.position(), "the segment ends at %v, and has the holes %v", kept.End, kept.Holes)
+		s.over = true
+	})
+}

@@ -296,7 +296,7 @@ var (
 		"bring those nodes back, or if they are gone for good see 'switchyard log accept-loss %[1]s --from %[2]d'", keptOut)
 	NotRestored = kind("ENTRIES_MISSING", Fault, Log,
 		"log %[1]q is missing positions %[2]d to %[3]d, because its restore found no copy of them",
-		"restore again with the node or archive that has one, "+orAcceptLoss)
+		"restore and start the node that has one, or mount the archive, "+orAcceptLoss)
 	RestoredDamaged = kind("ENTRIES_MISSING", Fault, Log,
 		"log %[1]q cannot read positions %[2]d to %[3]d, because the first batch of segment %[4]d is damaged (%[5]s), though what follows may be intact",
 		"restore again with a sound copy, "+orAcceptLoss)

@@ -148,14 +148,11 @@ func (k *Repairer) beingSalvaged(s *chain.Segment) bool {
 	return s.Salvager != nil && k.peers.Get(s.Salvager.Node).Up && k.peers.Get(s.Salvager.Node).Incarnation == s.Salvager.Incarnation
 }
 
-// endSettled fails if a segment is followed by a missing stretch whose loss has not been accepted. Until then
-// it may have intact batches beyond its end, which a copy with fillers would lack.
+// endSettled fails if a segment is followed by a missing stretch whose loss has not been accepted. If that were found, it would
+// give the segment a later end. The log could then neither undo a loss before that end, nor drop the batches that nobody gave up.
 func endSettled(c *chain.Chain, s *chain.Segment) error {
-	if now := c.Segment(s.Number); now == nil || now.End == nil || s.Restored == nil {
-		return nil
-	}
-	next := c.NextWritten(s)
-	if !next.Unplaced() || next.AcceptedEnd != nil {
+	next := c.StandInAfter(s)
+	if next == nil {
 		return nil
 	}
 	to := ""
@@ -168,13 +165,13 @@ func endSettled(c *chain.Chain, s *chain.Segment) error {
 
 // fillHoles moves a sealed segment to a copy that has fillers in its holes.
 // It goes on if the caller is cancelled, since a large segment may outlast any one request.
-func (k *Repairer) fillHoles(t *loop.Task, log *virtuallog.Log, s *chain.Segment, holes []batch.Hole, lost Loss) error {
-	if err := cmp.Or(endSettled(log.Chain, s), k.logs.Store.CheckAttempt(t)); err != nil {
+func (k *Repairer) fillHoles(t *loop.Task, log *virtuallog.Log, s *chain.Segment, holes []batch.Hole, lost Loss, stillAbsent func() error) error {
+	if err := k.logs.Store.CheckAttempt(t); err != nil {
 		return err
 	}
 	return t.Wait(func(done func(error)) {
 		k.Go(func(t *loop.Task) {
-			err := k.moveWithFillers(t, log, s, holes, chain.Holes{From: lost.From, To: lost.To, Batches: lost.Batches})
+			err := k.moveWithFillers(t, log, s, holes, chain.Holes{From: lost.From, To: lost.To, Batches: lost.Batches}, stillAbsent)
 			if err != nil {
 				err = api.Errorf(api.Error_UNKNOWN, "cannot copy the intact entries of segment %d, so nothing of it was given up: %v", s.Number, err)
 			}
@@ -184,7 +181,7 @@ func (k *Repairer) fillHoles(t *loop.Task, log *virtuallog.Log, s *chain.Segment
 }
 
 // moveWithFillers takes the steps of [Repairer.round]: it records a placement, fills it, and switches to it.
-func (k *Repairer) moveWithFillers(t *loop.Task, log *virtuallog.Log, s *chain.Segment, holes []batch.Hole, given chain.Holes) error {
+func (k *Repairer) moveWithFillers(t *loop.Task, log *virtuallog.Log, s *chain.Segment, holes []batch.Hole, given chain.Holes, stillAbsent func() error) error {
 	w := k.logStates[log]
 	if w == nil {
 		return log.Gone()
@@ -220,8 +217,8 @@ func (k *Repairer) moveWithFillers(t *loop.Task, log *virtuallog.Log, s *chain.S
 	copied.Start = min(s.Start, holes[0].From.Position)
 	if err = k.copyWithFillers(t, w.Chain, &copied, holes, reachable); err == nil {
 		err = ifOwn(func(c *chain.Chain, now *chain.Segment) *chain.Change {
-			if now.Start != s.Start || *now.End != *s.End {
-				return nil // A rebuild has learned better bounds than those of the copy.
+			if now.Start != s.Start || *now.End != *s.End || stillAbsent() != nil {
+				return nil // A rebuild has learned better bounds than those of the copy, or a node may fill the holes.
 			}
 			return c.Salvage(now, copied.Start, len(reachable.Members) == len(target.Members), given)
 		})
@@ -278,7 +275,7 @@ func (k *Repairer) describeCopy(t *loop.Task, c *chain.Chain, s *chain.Segment) 
 	opened := *s
 	opened.End, opened.Moving, opened.Salvager, opened.Whole, opened.Restored = nil, nil, nil, false, nil
 	opened.AcceptedEnd, opened.FirstHole, opened.Holes, opened.Salvages, opened.Version = nil, nil, chain.Holes{}, 0, 0
-	opened.Remnant, opened.Unproven = nil, nil
+	opened.Remnant, opened.Unproven, opened.Sought = nil, nil, false
 	d := c.Describe(&opened)
 	for first := range k.readable(t, s, 0, 1) {
 		if own, err := chain.ReadDescription(first[0]); err == nil {

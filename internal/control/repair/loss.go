@@ -96,6 +96,9 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	if err == nil && ended {
 		err = k.endUnknown(t, log, s, left.end)
 	}
+	if err == nil && giveUp != nil && s.End != nil {
+		err = endSettled(log.Chain, s)
+	}
 	if err != nil {
 		return Loss{}, err
 	}
@@ -110,6 +113,7 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	if err != nil {
 		return Loss{}, err
 	}
+	stillAbsent := k.stillAbsent(s)
 	accepted := s.End == nil && s.AcceptedEnd != nil && *s.AcceptedEnd == left.end && left.notedIn(s)
 	if lost.Saved = saved; giveUp == nil {
 		lost.OutOfReach = k.archivesOutOfReach(t, s.Remains().Placement)
@@ -127,10 +131,14 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		return Loss{}, err
 	}
 	if s.End != nil && len(left.holes) > 0 {
-		err = k.fillHoles(t, log, s, left.holes, lost)
+		err = k.fillHoles(t, log, s, left.holes, lost, stillAbsent)
 	} else {
 		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
-			return lossChange(c, s, left, successor, ended, rebuild)
+			change, err := lossChange(c, s, left, successor, ended, rebuild)
+			if change != nil {
+				err = stillAbsent()
+			}
+			return change, err
 		})
 	}
 	if err == nil {

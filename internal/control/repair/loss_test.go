@@ -119,6 +119,36 @@ func TestNoLossIsAcceptedWhileTheReplicasRunBeyondACut(t *testing.T) {
 	}
 }
 
+func TestNoLossIsAcceptedOfWhatComesBackWhileTheStoreIsAwaited(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(7), func(r *rig) {
+		holders := []string{"n2", "n3", "n4"}
+		r.create(chain.Layout{}, holders...)
+		r.grow(1, 3, "n1", "n5", "n6")
+		r.awaitRepaired()
+		r.Sleep(10 * time.Second)
+		for _, name := range holders {
+			r.kill(name)
+		}
+		r.Sleep(10 * time.Second)
+		recordKept := r.home().Repairer.RecordKept
+		r.home().Repairer.RecordKept = func(t *loop.Task) error { // This is the last step before the write.
+			err := recordKept(t)
+			r.soleWriter = "n2"
+			r.Go(func(t *loop.Task) {
+				t.Sleep(10 * time.Second)
+				r.soleWriter = ""
+			})
+			return err
+		}
+		asking := loop.Spawn(r.Task, func(t *loop.Task) (repair.Loss, error) { return r.home().AcceptLoss(t, theLog, 0, new(batch.Position)) })
+		r.await("the write waits", func() bool { return r.soleWriter != "" })
+		r.start("n2")
+		_, err := asking.Wait(r.Task)
+		require.ErrorContains(t, err, "n2 has come back meanwhile")
+		r.requireReadable()
+	})
+}
+
 func TestNoLossIsAcceptedWhileTheHolderMayBeRestarting(t *testing.T) {
 	scenario(t, repair.Options{}, nodes(6), func(r *rig) {
 		r.create(chain.Layout{}, "n2", "n3", "n4")

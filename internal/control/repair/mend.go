@@ -37,7 +37,7 @@ func (k *Repairer) mend(t *loop.Task, c *chain.Chain, s *chain.Segment, earlier 
 
 // mendable reports whether repair may use a segment's earlier copies. Those of a segment with fillers have what was given up in their place.
 func mendable(c *chain.Chain, s *chain.Segment) bool {
-	return c.Recovery == nil && !s.Unplaced() && s.Salvages == 0 && s.Salvager == nil
+	return c.Recovery == nil && !s.Unplaced() && !c.Seeks(s) && s.Salvages == 0 && s.Salvager == nil
 }
 
 // archivedCopies lists the places in archives that may hold a sealed segment, besides its own: the target of its move, and

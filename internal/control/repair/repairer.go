@@ -59,6 +59,8 @@ type Repairer struct {
 	BeforeSharedDelete func(*loop.Task) error
 	// RecordKept returns once a restore would have the store's records of what is kept.
 	RecordKept func(*loop.Task) error
+	// SearchedHere reports whether the chains name all that this node holds of what restored logs lack.
+	SearchedHere func(*loop.Task) bool
 	// RecordedCommit, if set, returns the commit point that this node's disk has recorded for the open segment with an ID.
 	RecordedCommit func(segment uint64) loglet.Offset
 	// Holder, if set, is told which segments have ended. Ring, if set, has its batches.

@@ -28,7 +28,7 @@ func (k *Repairer) rescueAfterRestore(t *loop.Task) error {
 	joined := self.Swept != 0 && self.Disk == k.peers.Get(k.Name).Disk
 	if k.Ring == nil || restore == 0 || joined && self.Rescued == restore || store.ClusterVersion() < version.V5 {
 		return nil
-	} else if !joined || store.Holding() || store.Sync(t) != nil || store.Holding() {
+	} else if !joined || store.Holding() || store.Sync(t) != nil || store.Holding() || !k.SearchedHere(t) {
 		return errStillRestoring
 	}
 	gaveUp, err := k.mayHaveGivenUp(t)
@@ -86,7 +86,9 @@ func (k *Repairer) rescue(t *loop.Task, chosen func(id, segment uint64) bool) er
 		trim batch.Position
 	}
 	places := map[uint64]place{}
-	for c, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool { return s.Salvages == 0 }) { // Any other has holes.
+	// A segment with fillers has holes, and nothing reads a stand-in but through its remnant.
+	named := func(_ *chain.Chain, s *chain.Segment) bool { return s.Salvages == 0 && !s.Remains().Unplaced() }
+	for c, s := range k.segments(t, named) {
 		places[s.ID] = place{s, c.Trim}
 		if s.End == nil && c.Successor != nil {
 			places[c.Successor.ID] = place{&c.Successor.Segment, c.Trim}

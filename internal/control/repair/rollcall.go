@@ -37,17 +37,35 @@ func (k *Repairer) accountedFor(t *loop.Task, s *chain.Segment, began time.Time)
 	if err := k.unheardAreGone(t); err != nil {
 		return err
 	}
-	nodes := slices.Concat(s.Remains().Placement.Nodes(), s.Remains().Placement.HolderNodes())
-	for _, u := range s.Unproven {
-		nodes = slices.Concat(nodes, u.Placement.Nodes(), u.Placement.HolderNodes())
-	}
-	for _, name := range nodes {
+	for _, name := range mayHold(s) {
 		node, known := k.logs.Store.Node(name)
 		if known && node.State != metastore.Retired && k.peers.Get(name).Since.After(began) {
 			return api.Errorf(api.Error_REFUSED, "%s may be restarting, and may have the only copy of some entries: ask again", name)
 		}
 	}
 	return nil
+}
+
+// mayHold names the nodes that may have a copy of what a segment's loss gives up.
+func mayHold(s *chain.Segment) []string {
+	nodes := slices.Concat(s.Remains().Placement.Nodes(), s.Remains().Placement.HolderNodes())
+	for _, u := range s.Unproven {
+		nodes = slices.Concat(nodes, u.Placement.Nodes(), u.Placement.HolderNodes())
+	}
+	return nodes
+}
+
+// stillAbsent returns a check that fails once any of those nodes which is not up now has come back.
+// A loss may wait long for the store, or for a copy with fillers, and its proof must hold until then.
+func (k *Repairer) stillAbsent(s *chain.Segment) func() error {
+	up := func(name string) bool { return k.peers.Get(name).Up }
+	absent := slices.DeleteFunc(mayHold(s), up)
+	return func() error {
+		if i := slices.IndexFunc(absent, up); i >= 0 {
+			return api.Errorf(api.Error_UNKNOWN, "%s has come back meanwhile, and may have a copy of segment %d: ask again", absent[i], s.Number)
+		}
+		return nil
+	}
 }
 
 // unheardAreGone fails if a node that this one does not hear answers a roll call.

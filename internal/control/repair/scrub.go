@@ -103,13 +103,14 @@ func (k *Repairer) takeStock(t *loop.Task) {
 		}
 	}
 	k.checked = true
-	if !k.logs.Store.Restoring() {
+	incomplete := func(t *loop.Task) bool { return k.logs.Store.Restoring() || k.logs.Store.Seeking(t) != "" }
+	if !incomplete(t) {
 		k.sweep(t, copies)
 		return
 	}
 	// A restore lasts until every old node has answered or retired, which the scrub must not wait for.
 	k.Go(func(t *loop.Task) {
-		for k.logs.Store.Restoring() {
+		for incomplete(t) {
 			t.Sleep(auditDelay) // The chains do not yet name all the copies that they need.
 		}
 		for _, h := range k.holdings(t, anyCopy) {
@@ -123,6 +124,9 @@ func anyCopy(uint64) bool { return true }
 
 // sweep deletes those of some copies that no chain names, if the directory has a new identity. In any case it sets aside those that the disk keeps.
 func (k *Repairer) sweep(t *loop.Task, copies []uint64) {
+	if k.logs.Store.Restoration().ID != 0 {
+		k.BeforeDelete(t) // The manifest decides which copies the disk keeps.
+	}
 	named := map[uint64]bool{}
 	for _, h := range k.holdings(t, anyCopy) {
 		named[h.copy] = true

@@ -16,7 +16,7 @@ func Shifting(s *chain.Segment) bool { return replacing(s) }
 
 // MayShift reports whether a segment is whole and at rest, and has no other move coming. A single copy stays where its log is.
 func (k *Repairer) MayShift(c *chain.Chain, s *chain.Segment) bool {
-	return s.End != nil && s.Whole && s.Moving == nil && s.Salvager == nil && c.Recovery == nil && replicated(s.Placement) &&
+	return s.End != nil && s.Whole && s.Moving == nil && s.Salvager == nil && c.Recovery == nil && !c.Seeks(s) && replicated(s.Placement) &&
 		!anyMember(s.Placement, func(m loglet.Member) bool { return !k.fillable(m) || k.unwanted(m) }) &&
 		k.destination(c, s) == chain.Destination{} && !k.spreadable(c, s)
 }

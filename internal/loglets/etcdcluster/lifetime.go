@@ -153,7 +153,7 @@ func (p *Part) ineligible(n metastore.Node) bool {
 // retireIfIdle begins the retirement of a cluster that has no user now, nor after a
 // wait. It returns early if the record changes.
 func (p *Part) retireIfIdle(t *loop.Task, record metastore.EtcdCluster) error {
-	idle := p.user(t) == "" && !p.store.Holding() // A restore's chains may still lack segments.
+	idle := p.user(t) == "" && !p.store.Holding() && p.store.Seeking(t) == "" // A restore's chains may still lack segments.
 	for end := t.Now().Add(max(minIdle, p.config.Members.ReplaceAfter)); t.Now().Before(end); {
 		if now := p.store.EtcdCluster(); now.Token != record.Token || now.State != record.State || now.Recalled != record.Recalled || now.Recalled && p.wanted {
 			return nil

@@ -216,6 +216,8 @@ type Segment struct {
 	Restored *batch.Boundary `json:"restored,omitempty"`
 	// Unseen is set in a stand-in for a segment of which a rebuild knows only the number, and which may have had entries.
 	Unseen bool `json:"unseen,omitempty"`
+	// Sought is set in a sealed segment of which a rebuild has not found every batch. See sought.go.
+	Sought bool `json:"sought,omitempty"`
 	// Remnant is set in a stand-in if a copy of it was found whose first batch, with the description, is damaged.
 	// Nothing says where that begins, so no reader gets it. An accepted loss keeps what is intact of it.
 	Remnant *loglet.Placement `json:"remnant,omitempty"`

@@ -152,7 +152,7 @@ func (c *Chain) Drop(checkpoint uint64) *Change {
 	var change *Change
 	for i := range min(c.Segments.Len()-1, maxDrop) {
 		s := c.Segments.At(i)
-		if s.Number >= checkpoint || s.End.Position > c.Trim {
+		if s.Number >= checkpoint || s.End.Position > c.Trim || c.Seeks(s) {
 			break
 		}
 		if change == nil {

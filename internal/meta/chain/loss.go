@@ -20,7 +20,7 @@ const lossGap = 1_000_000_000_000
 func (c *Chain) Cut(s *Segment, end batch.Boundary) *Change {
 	change := c.Revise([]*Segment{s.Revised(func(s *Segment) {
 		s.End, s.Shortened, s.Moving, s.Whole, s.Restored, s.Unproven = &end, true, nil, false, nil, nil
-		s.Remnant = nil
+		s.Remnant, s.Sought = nil, false
 	})})
 	if change != nil {
 		change.Head.lose(s.End.Position)
@@ -52,7 +52,7 @@ func (c *Chain) Salvage(s *Segment, start batch.Position, whole bool, holes Hole
 	holes.Batches += s.Holes.Batches
 	change := c.Revise([]*Segment{s.Revised(func(s *Segment) {
 		s.Placement, s.Moving, s.Whole, s.Restored, s.Holes = *s.Moving, nil, whole, nil, holes
-		s.Start, s.Salvages, s.Remnant, s.Unproven = start, s.Salvages+1, nil, nil
+		s.Start, s.Salvages, s.Remnant, s.Unproven, s.Sought = start, s.Salvages+1, nil, nil, false
 	})})
 	if change != nil {
 		change.Head.lose(holes.To)

@@ -89,6 +89,17 @@ func (s *Store) Holding() bool {
 	return s.Inventoried() != nil || s.Restoring() && slices.ContainsFunc(s.Chains(), func(c *chain.Chain) bool { return c.Recovery != nil })
 }
 
+// Seeking names a log that lacks entries which a restore may yet find, if there is one. Any copy
+// that no chain names may hold them. See [chain.Chain.Seeks].
+func (s *Store) Seeking(t *loop.Task) string {
+	for _, c := range slices.Clone(s.Chains()) {
+		if c.Seeking(t.Breathe) {
+			return c.Name
+		}
+	}
+	return ""
+}
+
 // AdvanceRestoration makes one attempt to take the record that the mirror has to a later stage.
 func (s *Store) AdvanceRestoration(t *loop.Task, stage Stage) error {
 	next := s.restoration

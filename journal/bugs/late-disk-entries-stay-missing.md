@@ -1,0 +1,20 @@
+# Entries on machines that come late to a restore stay missing, or are given up
+
+Found by a model testing the operator's tools, a loss. **Fixed.**
+
+- **How it showed.** Three machines of seven missed a restore, and with them the middle of a log. The operator gave up only the log's end, so that it went on. When the machines were restored too, their entries did not return.
+  `accept-loss` then gave them up unsaved, and `node retire` called the machines safe to remove. If two segments were missing, the late nodes moved the first under `given-up/`, where no later restore looks. An archive that was mounted late fared the same.
+- **Cause.** Only a recovering log was rebuilt. One that had gone on kept its stand-in for ever, and nothing else knew that a stand-in means "not found yet".
+- **Fix.** The rounds go on while any chain *seeks* a segment: a stand-in, the segment before it, or one that a backup names and that was not found whole. They walk just those segments, and replace the live chain by compare-and-swap.
+  Until then nothing is swept, no running node retires, and repair, the balancer and trims leave those segments where they are. `accept-loss` first searches again, and is refused until every node that is up has listed its copies.
+- **The same mistake elsewhere.**
+  - A migration or a trim deleted the batches beyond the commit point of the segment before a stand-in.
+  - A late holder took its ring's batches of a stand-in for part of the log, and forgot them.
+  - The cluster of the `etcd` protocol could retire with a stand-in's segments in it. No test shows that one.
+  - The sweep could run before the manifest had marked a late disk's copies, and then moved them only at the next start.
+- **A bug of the first draft.** A segment that had been given up before the restore came back with its machines, if its successor was still missing. The manifests had dropped its relink once the log went on, and `walk.standIn` never looked at relinks. A recovering log had the second half too.
+- **Rejected.** Refusing to give up a log's end while it has a stand-in is a few lines. But the operator would have to give up entries that were about to return, only to get the log going.
+  An ordinary change to the chain cannot add segments before its first, nor thousands at once.
+- **Tests.** `internal/control/repair/latecomers_test.go`, and `TestWhatALateHolderHasOfAMissingSegmentStaysInTheLog` in `test/sim`.
+- **Cost.** While a log seeks something, a sought segment's dead replica is not replaced, and running nodes do not retire. Each node lists that log's archives every 30 s.
+  A late disk's copies go under `given-up/` when they are trimmed, since it had to mark them before the search could say whether they were wanted. A segment has one more field, which earlier releases drop harmlessly.
