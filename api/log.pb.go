@@ -1052,7 +1052,7 @@ type ReadRequest struct {
 	// A follower of a heavy log is advised to use stripes, whose requests name the same tags. A share then covers only its own batches.
 	Tags []uint64 `protobuf:"fixed64,11,rep,packed,name=tags,proto3" json:"tags,omitempty"`
 	// The reader is given tags in any case. Without this it may be an older build's copier, which would drop them. So if it has
-	// after_segment_id, and its principal has a copier's cursor on the log, the read fails with INVALID at the first entry that has one.
+	// after_segment_id, the read fails with INVALID at the first entry that has one.
 	KnowsTags bool `protobuf:"varint,12,opt,name=knows_tags,json=knowsTags,proto3" json:"knows_tags,omitempty"`
 	// The reader understands ReadResponse.pieces, and so can be sent entries that are compressed.
 	AcceptsZstd   bool `protobuf:"varint,13,opt,name=accepts_zstd,json=acceptsZstd,proto3" json:"accepts_zstd,omitempty"`

@@ -11,7 +11,7 @@
 | Responses adjoin, from `position` to `next` | A client checks continuity as before, and trims, gaps, forks and stripes need no second path | Progress as a message of its own |
 | Progress with every page | A shard waits for a tail no longer than a whole reader does, and costs as many messages | A timer, which would add to each linearizable read |
 | A batch with tags adds 2^30 to `entries_each` | A node of 0.2.1 ignores the tags, but refuses that number. The node requires the mark, so no working program lacks it | A check of the cluster version, which a bare gRPC client could forget |
-| An old reader is refused only if its principal has a copier's cursor | An old copier's read is like any other, but it sets that cursor first. The check asks the metadata store once for each read, so old readers of tags need the store | Refusing every old reader, whereby one tagged append would stop them all |
+| An old reader is refused at the first tag | An old copier's read is like any other | Refusing it only if its principal has a copier's cursor, which [lost tags](bugs/old-promote-drops-tags.md) |
 | The first reader of a parcel passes over it, and the second sorts it by tag | A scan of history has its parcels to itself, and whole readers sort nothing | Grouping each batch as it is packed |
 | 4,096 tags of a batch are free of its 1 MiB | An entry of 1 MiB can have a tag, but 8,192 tags beside 1 MiB do not fit a loglet's batch | Counting all, or none |
 | `last` can only be 0 | It would have to search backwards | Counting positions, which nobody would expect |

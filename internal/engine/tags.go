@@ -18,19 +18,3 @@ func (e *Engine) RequireTags(t *loop.Task) error {
 	}
 	return api.TooOldForTags()
 }
-
-// RefuseOldCopier is for a reader that is about to be sent a tag, and has not said that it knows tags.
-//
-// Most such readers may ignore them. But a copier of an earlier release would make a standby or a backup without them, whose shards
-// would then miss their entries. Its read is like any other, and it shows itself only by the cursor that it sets beforehand.
-func (l Log) RefuseOldCopier(t *loop.Task, principal string) error {
-	store := l.engine.Store
-	if err := store.SyncCursors(t); err != nil {
-		return err
-	}
-	if cursors := store.Cursors.Of(l.Chain().ID, api.CopierCursors(principal)); len(cursors) > 0 {
-		return api.Errorf(api.Error_INVALID, "log %q has entries with tags, which this client does not know; cursor %s shows that it may be a copier, "+
-			"whose copy would lose them: upgrade it", l.Name(), cursors[0].Name)
-	}
-	return nil
-}

@@ -245,7 +245,7 @@ func TestTagsWaitForTheUpgradeToBeConfirmed(t *testing.T) {
 func TestAReaderThatMayBeAnOldCopierIsSentNoTag(t *testing.T) {
 	t.Parallel()
 	c := start(t, small)
-	log := c.createLog(t, "orders", nil)
+	c.createLog(t, "orders", nil)
 	c.command(t).with("a\n").ok("append", "orders", "--tag", "7")
 	read := func(request *api.ReadRequest) (err error) {
 		request.Log = "orders"
@@ -255,8 +255,7 @@ func TestAReaderThatMayBeAnOldCopierIsSentNoTag(t *testing.T) {
 		}
 		return err
 	}
-	require.NoError(t, read(&api.ReadRequest{AfterSegmentId: new(uint64)}))
-	require.NoError(t, log.SetCursor(bounded(t), api.CopierCursors("")+"x", 0))
+	// An older 'log promote' copies without a cursor, so nothing else tells it from a reader.
 	requireError(t, api.Error_INVALID, read(&api.ReadRequest{AfterSegmentId: new(uint64)}))
 	require.NoError(t, read(&api.ReadRequest{AfterSegmentId: new(uint64), KnowsTags: true}))
 	require.NoError(t, read(&api.ReadRequest{}))
@@ -271,7 +270,8 @@ func TestTheEarlierBuildDropsNoTag(t *testing.T) {
 	run, backup := c.command(t), "file://"+t.TempDir()
 	c.createLog(t, "orders", nil, "plain")
 	run.with("a\n").ok("append", "orders", "--tag", "7")
-	require.Equal(t, "plain\na\n", run.of(earlier).ok("read", "orders"))
+	require.Equal(t, "plain\n", run.of(earlier).ok("read", "orders", "--to", "1"))
+	require.Contains(t, run.of(earlier).fails("read", "orders", "--from", "1"), "upgrade it")
 	require.Contains(t, run.of(earlier).fails("log", "copy", "orders", "copy"), "upgrade it")
 	require.Contains(t, run.of(earlier).fails("log", "backup", "orders", "--to", backup), "upgrade it")
 

@@ -13,7 +13,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
-	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
@@ -81,7 +80,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	s.Loop.Post(func() {
 		task = s.Loop.Go(func(t *loop.Task) {
 			defer started()
-			ended <- s.read(t, req, auth.From(ctx), wanted, func(chunk gateway.Chunk) {
+			ended <- s.read(t, req, wanted, func(chunk gateway.Chunk) {
 				if chunk.Next() > chunk.Position || req.Follow {
 					started()
 				}
@@ -171,7 +170,7 @@ func newRange(req *api.ReadRequest) (gateway.Range, error) {
 	return r, nil
 }
 
-func (s *Server) read(t *loop.Task, req *api.ReadRequest, reader *auth.Caller, wanted gateway.Range, deliver func(gateway.Chunk)) error {
+func (s *Server) read(t *loop.Task, req *api.ReadRequest, wanted gateway.Range, deliver func(gateway.Chunk)) error {
 	log, err := s.findPinned(t, ref(req))
 	if err != nil {
 		return err
@@ -184,15 +183,12 @@ func (s *Server) read(t *loop.Task, req *api.ReadRequest, reader *auth.Caller, w
 	began, mayDropTags := false, !req.KnowsTags && wanted.Filter == nil && req.AfterSegmentId != nil
 	for chunk, err := range log.Read(t, wanted) {
 		if err != nil && !began && log.Deleted() {
-			return s.read(t, req, reader, wanted, deliver) // Another log may have had the name all along.
+			return s.read(t, req, wanted, deliver) // Another log may have had the name all along.
 		} else if err != nil {
 			return err
 		}
 		if mayDropTags && len(chunk.Tags) > 0 {
-			if err := log.RefuseOldCopier(t, reader.Principal()); err != nil {
-				return err
-			}
-			mayDropTags = false
+			return errBlindToTags(log.Name())
 		}
 		began = true
 		deliver(chunk)

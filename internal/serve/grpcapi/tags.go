@@ -29,6 +29,12 @@ func packTags(tags []uint64) batch.Tags {
 	return make(batch.Tags, len(tags)*batch.TagSize)
 }
 
+// errBlindToTags is for a reader that follows a log's segments, and has not said that it knows tags.
+// It may be an older build's copier, whose read is like any other, and whose copy would lack them.
+func errBlindToTags(log string) error {
+	return api.Errorf(api.Error_INVALID, "log %q has entries with tags, which this client does not know, and a copy would lose: upgrade it", log)
+}
+
 func hasTags(r batch.Record) bool { return len(r.Tags) > 0 }
 
 func (s *Server) requireTags(ctx context.Context) error {

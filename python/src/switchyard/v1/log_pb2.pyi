@@ -528,7 +528,7 @@ class ReadRequest(_message.Message):
     """
     knows_tags: _builtins.bool
     """The reader is given tags in any case. Without this it may be an older build's copier, which would drop them. So if it has
-    after_segment_id, and its principal has a copier's cursor on the log, the read fails with INVALID at the first entry that has one.
+    after_segment_id, the read fails with INVALID at the first entry that has one.
     """
     accepts_zstd: _builtins.bool
     """The reader understands ReadResponse.pieces, and so can be sent entries that are compressed."""
