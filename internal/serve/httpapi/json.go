@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -162,17 +163,15 @@ func reply(w http.ResponseWriter, status int, value any) {
 }
 
 type failure struct {
-	Error struct {
-		Code      string `json:"code"`
-		Message   string `json:"message"`
-		Value     uint64 `json:"value"`
-		Retryable bool   `json:"retryable"`
-	} `json:"error"`
+	Error map[string]any `json:"error"`
 }
 
-func newFailure(e *api.Error) (f failure) {
-	f.Error.Code, f.Error.Message, f.Error.Value, f.Error.Retryable = e.Code.String(), e.Message, e.Value, e.Retryable()
-	return f
+// newFailure has every field of the error, but leaves out the optional ones that are not set.
+func newFailure(e *api.Error) failure {
+	fields := apijson.Message(e).(map[string]any)
+	maps.DeleteFunc(fields, func(_ string, value any) bool { return value == nil || value == false })
+	fields["code"], fields["retryable"] = e.Code.String(), e.Retryable()
+	return failure{fields}
 }
 
 func fail(w http.ResponseWriter, err error) {

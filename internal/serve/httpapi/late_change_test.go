@@ -69,6 +69,19 @@ func TestAChangeThatArrivesLateDoesNothing(t *testing.T) {
 	require.Equal(t, "STALE", errorCode(t, answer), answer)
 }
 
+func TestAChangeThatHasLostARaceIsToldThatItWasNotMade(t *testing.T) {
+	_, sites := start(t)
+	s := sites["n1"]
+	s.ok(t, "PUT /v1/logs/orders", "")
+	s.ok(t, "POST /v1/logs/orders/entries", `{"entries": ["a", "b", "c"]}`)
+	revision := s.revision(t)
+	s.ok(t, "POST /v1/logs/orders/trim?"+revision, `{"before": 1}`)
+	_, answer := s.do(t, "POST /v1/logs/orders/trim?"+revision, `{"before": 2}`)
+	require.Equal(t, "STALE", errorCode(t, answer), answer)
+	require.Contains(t, answer, `"not_made":true`)
+	require.NotContains(t, answer, "may_have_changed")
+}
+
 // Nothing would tell a late copy of these requests from a new one.
 func TestAChangeThatCanDestroyEntriesNeedsARevision(t *testing.T) {
 	_, sites := start(t)

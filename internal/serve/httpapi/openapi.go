@@ -158,11 +158,15 @@ func handwrittenSchemas() apijson.Schemas {
 	}}
 	code := text("", "See Error.Code in log.proto.")
 	code["enum"] = slices.Sorted(maps.Keys(api.Error_Code_value))
+	fields, details := (*api.Error)(nil).ProtoReflect().Descriptor().Fields(), object{}
+	for i := range fields.Len() {
+		name := fields.Get(i).Name()
+		details[string(name)] = field(&api.Error{}, name)
+	}
+	details["code"], details["message"], details["value"] = code, text("", "For people."), number("What the code says it is, such as the tail.")
+	details["retryable"] = object{"type": "boolean", "description": "The same request may succeed later or elsewhere. After UNKNOWN it may have been done."}
 	s["Failure"] = object{"type": "object", "required": []string{"error"}, "properties": object{"error": object{
-		"type": "object", "required": []string{"code", "message", "value", "retryable"}, "properties": object{
-			"code": code, "message": text("", "For people."), "value": number("What the code says it is, such as the tail."),
-			"retryable": object{"type": "boolean", "description": "The same request may succeed later or elsewhere. After UNKNOWN it may have been done."},
-		},
+		"type": "object", "required": []string{"code", "message", "value", "retryable"}, "properties": details,
 	}}}
 	return s
 }
