@@ -59,6 +59,8 @@ func Survey(ctx context.Context, log *client.Log) ([]Member, error) {
 type word struct {
 	stuck
 	kind kind
+	// at is the entry's position.
+	at uint64
 }
 
 // A speaker is one run of a replica. By mistake two may have one name.
@@ -76,8 +78,14 @@ func callCheck(ctx context.Context, log *client.Log) (map[speaker]word, error) {
 		return nil, err
 	}
 	log = log.Only(bounds.LogId)
-	inUse := false
-	err = lookAtEnd(bounds.TrimPoint, bounds.Tail).extend(ctx, log, func(_ uint64, k kind, _ []byte) { inUse = inUse || k != kindForeign })
+	inUse, s, vouched := false, lookAtEnd(bounds.TrimPoint, bounds.Tail), vouches{}
+	hearVouch := func(at uint64, k kind, body []byte) {
+		eachSaved(func(other saved) { vouched.hear(at, other) })(at, k, body)
+	}
+	err = s.extend(ctx, log, func(at uint64, k kind, body []byte) {
+		inUse = inUse || k != kindForeign
+		hearVouch(at, k, body)
+	})
 	if err != nil || !inUse {
 		return nil, err
 	}
@@ -85,25 +93,45 @@ func callCheck(ctx context.Context, log *client.Log) (map[speaker]word, error) {
 	if err != nil {
 		return nil, err
 	}
-	reports, s := map[speaker]word{}, lookahead{next: position}
-	hear := func(_ uint64, k kind, body []byte) {
+	reports := map[speaker]word{}
+	hear := func(at uint64, k kind, body []byte) {
+		if hearVouch(at, k, body); at < position {
+			return
+		}
 		switch k {
 		case kindReport, kindStuck:
 			if other, ok := parseMessage[stuck](body); ok {
 				// A replica beyond a gap says that it can be chosen only in its answers to those at the gap.
-				other.Waits = other.Waits || other.Since == 0 && k == kindReport && reports[other.speaker()].kind == kindReport && reports[other.speaker()].Waits
-				reports[other.speaker()] = word{other, k}
+				if last := reports[other.speaker()]; other.Since == 0 && k == kindReport && last.kind == kindReport && last.Waits {
+					other.Waits, other.Since = true, last.Since
+				}
+				reports[other.speaker()] = word{other, k, at}
 			}
 		case kindSaved:
 			if other, _ := parseMessage[saved](body); other.Question != nil {
-				reports[other.Question.Asker.speaker()] = word{stuck{report: other.Question.Asker}, k}
+				reports[other.Question.Asker.speaker()] = word{stuck{report: other.Question.Asker}, k, at}
 			}
 		}
 	}
 	for began := time.Now(); err == nil && time.Since(began) < vouchPatience && sleep.For(ctx, pollInterval); {
 		err = s.extend(ctx, log, hear)
 	}
+	dropAnsweredWaits(reports, vouched, s.afterCorrection)
 	return reports, cmp.Or(err, ctx.Err())
+}
+
+// dropAnsweredWaits takes back the words that ask for a vouch which has since been given. That is
+// so if a correction has ended the wait, or if a chosen replica runs and has not asked again.
+func dropAnsweredWaits(words map[speaker]word, vouched vouches, afterCorrection uint64) {
+	chosen := false
+	for _, w := range words {
+		at := vouched[w.Name]
+		chosen = chosen || at > afterCorrection && (w.at < at || !w.Waits && w.kind == kindStuck)
+	}
+	for speaker, w := range words {
+		w.Waits = w.Waits && !chosen && w.Since >= afterCorrection
+		words[speaker] = w
+	}
 }
 
 // Submit appends a command for a program that runs no replica, and so gets no result. It returns the command's position.
