@@ -29,6 +29,7 @@ type shard struct {
 }
 
 // reach applies the shard's entries up to a tail, which is never inside a transfer.
+// It reads even if it is there already, which fails if the ledger has been restored or replaced.
 func (s *shard) reach(ctx context.Context, ledger *client.Log, tail uint64) error {
 	for chunk, err := range ledger.ReadChunks(ctx, client.WithTags(s.tag), client.From(s.next), client.AfterSegment(s.segmentID), client.To(tail)) {
 		if err != nil {
@@ -59,11 +60,9 @@ func newBank(ledger *client.Log) *bank {
 	return b
 }
 
-func (b *bank) balance(ctx context.Context, account int, tail uint64) (_ int, err error) {
+func (b *bank) balance(ctx context.Context, account int, tail uint64) (int, error) {
 	s := b.shards[tagOf(account)]
-	if s.next < tail {
-		err = s.reach(ctx, b.ledger, tail)
-	}
+	err := s.reach(ctx, b.ledger, tail)
 	return openingBalance + s.gained[account], err
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/switchyardtest"
 )
 
@@ -48,4 +49,21 @@ func TestMoneyIsNeitherMadeNorLostThroughAFailover(t *testing.T) {
 	tail, err := ledger.Tail(ctx)
 	require.NoError(t, err)
 	require.Equal(t, 2*(paid[0]+paid[1]), tail, "each transfer has landed once")
+}
+
+func TestNoBalanceComesFromALedgerThatHasBeenReplaced(t *testing.T) {
+	ctx, c := t.Context(), switchyardtest.Start(t).Client()
+	require.NoError(t, c.CreateLog(ctx, "bank", nil))
+	b := newBank(c.Log("bank"))
+	_, err := b.transfer(ctx, 0, 1, 1)
+	require.NoError(t, err)
+	_, err = b.audit(ctx)
+	require.NoError(t, err)
+
+	require.NoError(t, c.DeleteLog(ctx, "bank"))
+	require.NoError(t, c.CreateLog(ctx, "bank", nil))
+	_, err = newBank(c.Log("bank")).transfer(ctx, 1, 0, 1)
+	require.NoError(t, err)
+	_, err = b.audit(ctx)
+	require.ErrorIs(t, err, client.ErrForked)
 }

@@ -83,12 +83,27 @@ public final class Reader implements Iterable<Entry>, AutoCloseable {
 
   /**
    * Is {@link #next} for the entries before a position. It returns null as soon as the read has got
-   * there, also by passing entries of other tags. So a replica is up to date once it has applied
-   * all that this gives for {@link Log#tail}.
+   * there, also by passing entries of other tags.
+   *
+   * <p>A position does not say which log it is of, nor whether that has been restored since. So to
+   * bring a replica up to date, read {@link Read#from(Progress) from its progress} to the end.
    */
   public Entry nextBefore(long position) throws InterruptedException {
     await(position, Long.MAX_VALUE);
-    return hasReached(position) && !closed ? null : take();
+    return hasReached(position) && !closed && !hasFailed() ? null : take();
+  }
+
+  /** Whether all that is left to take is an error. */
+  private boolean hasFailed() {
+    if (hasEntry()) {
+      return false;
+    }
+    lock.lock();
+    try {
+      return chunks.isEmpty() && failure != null;
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**

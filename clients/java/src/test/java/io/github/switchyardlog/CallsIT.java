@@ -283,6 +283,18 @@ class CallsIT {
     assertInstanceOf(SwitchyardException.NoSuchLog.class, recorder.signals.take());
   }
 
+  @Test
+  void aReaderThatHasFailedSeemsToHaveReachedNoPosition() throws InterruptedException {
+    Log log = client.createLog("gone");
+    log.append(Batch.of("a"));
+    try (Reader reader = log.read(Read.all().follow())) {
+      assertEquals("a", reader.next().text());
+      client.deleteLog("gone");
+      assertThrows(SwitchyardException.NoSuchLog.class, reader::next);
+      assertThrows(SwitchyardException.NoSuchLog.class, () -> reader.nextBefore(1));
+    }
+  }
+
   /** Runs the README's program, which check.sh has built outside the checkout. */
   @Test
   void theReadmesReplicasSeeEachOthersWrites() throws IOException, InterruptedException {
@@ -308,6 +320,13 @@ class CallsIT {
       assertEquals("blue", tell(a, "get colour"));
       a.outputWriter().close();
       assertEquals(0, a.waitFor());
+
+      // The next log of the name has as many entries, and none of them is the replica's.
+      client.deleteLog("kv");
+      Log next = client.createLog("kv");
+      next.append(Batch.of("colour", "green"));
+      next.append(Batch.of("colour", "green"));
+      assertNull(tell(b, "get colour"));
     } finally {
       a.destroy();
       b.destroy();
