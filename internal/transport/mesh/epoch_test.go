@@ -18,7 +18,7 @@ func connectAs(t *testing.T, a *node, e epoch) net.Conn {
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(testTimeout))
-	require.NoError(t, writeHello(conn, hello{Cluster: "c", From: "b", To: "a", Epoch: e}))
+	require.NoError(t, writeHello(conn, hello{Cluster: "c", From: "b", To: "a", Epoch: e, Stamped: true}))
 	var frame encoder
 	frame.add(rpc.Frame{Head: []byte("ping")})
 	_ = frame.flush(conn) // It may have been hung up on already.

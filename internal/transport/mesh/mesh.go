@@ -274,7 +274,10 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	for f := new(rpc.Frame); ; {
 		silences := p.silences.Load()
-		*f, err = readFrame(r, maxFrameBytes)
+		*f, err = h.next(r)
+		if errors.Is(err, errChanged) {
+			m.config.Logger.Warn("bytes from a peer have changed on their way, so the connection is made again: check the network, and the memory of both machines", "peer", h.From)
+		}
 		if err != nil || m.refusesBuild(p, h) {
 			arrived.post()
 			// A connection from a machine that lost power lingers until a keepalive

@@ -18,7 +18,7 @@ func TestAnOlderBuildIsRefusedOnceAVersionIsRequired(t *testing.T) {
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })
 		require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
-		require.NoError(t, writeHello(conn, hello{Cluster: "c", From: "b", To: "a", Supports: supports}))
+		require.NoError(t, writeHello(conn, hello{Cluster: "c", From: "b", To: "a", Supports: supports, Stamped: true}))
 		return conn
 	}
 	send := func(conn net.Conn, head string) {
