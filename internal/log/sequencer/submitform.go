@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -49,8 +50,15 @@ func (r *submitRequest) Unpack(body []byte) error {
 	if err := unpack(body); err != nil {
 		return err
 	}
+	for i := range r.records {
+		if !r.records[i].Unchanged() { // The batch's checksum would vouch for the damage.
+			return errChanged
+		}
+	}
 	return r.check()
 }
+
+var errChanged = errors.New("an append has changed on its way from the gateway")
 
 func (r *submitRequest) unpackColumns(body []byte) error {
 	if len(body) < requestHead {

@@ -50,8 +50,15 @@ func scenario(t *testing.T, body func(*stage)) {
 	})
 }
 
+// opaque are the options of a store for these tests' batches, which are any bytes.
+func opaque() disk.Options {
+	options := memfs.SmallOptions()
+	options.Opaque = true
+	return options
+}
+
 func (s *stage) boot(name string, fs *memfs.FS) (incarnation uint64) {
-	store, err := disk.Open(s.Loop, fs, memfs.SmallOptions())
+	store, err := disk.Open(s.Loop, fs, opaque())
 	if err != nil {
 		s.t.Fatal(err)
 	}

@@ -56,7 +56,7 @@ func relayScenario(t *testing.T, replicas int, body func(*relayStage)) {
 		}
 		names := []string{"a", "b", "c", "d", "e"}[:replicas]
 		for _, name := range names {
-			store, err := disk.Open(s.Loop, memfs.New(), memfs.SmallOptions())
+			store, err := disk.Open(s.Loop, memfs.New(), opaque())
 			assert.NoError(t, err)
 			e, r := network.Join(name), &Replica{Incarnation: s.NewID(), Store: store}
 			r.Serve(e, vouchtest.Trusting{})

@@ -136,7 +136,7 @@ func (c *Cluster) start(n *node) {
 		names = append(names, other.name)
 	}
 	err = live.Do(context.Background(), func(t *loop.Task) (err error) {
-		if store, err = disk.Open(t.Loop, n.fs, disk.Options{}); err != nil {
+		if store, err = disk.Open(t.Loop, n.fs, disk.Options{Opaque: true}); err != nil {
 			return err
 		}
 		replica := &quorum.Replica{Incarnation: t.NewID(), Disk: n.disk, Store: store}

@@ -120,12 +120,21 @@ func (b Batch) finish(kind Kind, segment uint64, at Boundary, now time.Time, ent
 	return b
 }
 
+// ErrChecksum means that a batch has changed since its sequencer made it.
+var ErrChecksum = errors.New("a batch fails its checksum")
+
+// Unchanged reports whether raw fits the checksum that its sequencer gave it. Whoever gives a batch
+// another checksum must ask first, or the new checksum would vouch for the damage.
+func Unchanged(raw []byte) bool {
+	return len(raw) >= headerSize && le.Uint32(raw) == crc32.Checksum(raw[4:], castagnoli)
+}
+
 // Intact returns raw as a batch if it is one, wherever it belongs.
 func Intact(raw []byte) (Batch, error) {
 	b := Batch(raw)
 	switch {
-	case len(b) < headerSize || le.Uint32(b) != crc32.Checksum(b[4:], castagnoli):
-		return nil, errors.New("a batch fails its checksum")
+	case !Unchanged(raw):
+		return nil, ErrChecksum
 	case !b.known():
 		return nil, fmt.Errorf("a batch has format %d and kind %d, which this version does not know", b[4], b[5])
 	case b.bodyStart() > len(b) || b.descriptionStart() > b.bodyStart():

@@ -22,7 +22,13 @@ func Widen(bits uint64) Digest { return Digest(bits%wideMark | wideMark) }
 func (d Digest) Wide() bool { return d&wideMark != 0 }
 
 // Sign sets the digest from the entries, the tags and the conditions, and the hash from the entries and the tags.
-func (r *Record) Sign() {
+func (r *Record) Sign() { r.Digest, r.Hash = r.crc(), r.hash() }
+
+// Unchanged reports whether an undecided record still fits the digest that its gateway gave it.
+// A record that was never signed has no entries, or comes from a copier through an older build.
+func (r *Record) Unchanged() bool { return r.Digest == 0 || r.Digest == r.crc() }
+
+func (r *Record) crc() Digest {
 	conditions := le.AppendUint64(make([]byte, 0, 20), r.Fence)
 	if r.Each != 0 {
 		conditions = le.AppendUint32(conditions, uint32(r.Each))
@@ -37,7 +43,7 @@ func (r *Record) Sign() {
 	if crc = crc32.Update(^crc, castagnoli, r.Entries); len(r.Tags) > 0 {
 		crc = crc32.Update(crc, castagnoli, r.Tags)
 	}
-	r.Digest, r.Hash = Digest(crc), r.hash()
+	return Digest(crc)
 }
 
 // hash covers the tags only if there are any, so a record without them has the digest that earlier releases stored.

@@ -14,10 +14,11 @@ type Imported struct {
 	Segment, After uint64
 }
 
-// Mark makes a record with entries and a fence into an import.
+// Mark makes a record with entries and a fence into an import. Its digest serves only [Record.Unchanged].
 func (i Imported) Mark(r Record) Record {
 	r.Verdict, r.ExpectTail, r.PipelineStart = Import, i.Position, uint64(i.Position-i.BatchStart)
 	r.Epoch, r.Sequence, r.Settled = uint64(i.Time), i.Segment, i.After
+	r.Digest = r.crc()
 	return r
 }
 

@@ -72,7 +72,8 @@ func (report *Report) check(fs FS, i identity, visit func(loglet.Offset, []byte)
 			report.Contents, report.Torn, report.Repaired = r.index.contents(), len(r.pending) > 0, r.index.repaired
 			return nil
 		}
-		batches, _, lost, err := readPoints(file, i, points) // The visitor may keep the batches, so their buffer is not released.
+		// The visitor judges the batches' own checksums. It may keep the batches, so their buffer is not released.
+		batches, _, lost, err := readPoints(file, i, points, true)
 		if err != nil {
 			return err
 		}

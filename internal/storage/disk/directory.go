@@ -14,10 +14,13 @@ import (
 //	+-------------------------+---------+--------------------+-----------+
 //	| directoryBit|length (4) | CRC (4) | the batch's header | count (4) |
 //	+-------------------------+---------+--------------------+-----------+
-//	| first (4) | from (4) | to (4) | rest (4) | attributes (24) | CRC (4) |  count times, then zeros up to length
+//	| first (4) | from (4) | to (4) | rest (4) | attributes (24) | CRC (4) |  count times, then zeros, and last: verified (4)
 //	+-----------+----------+--------+----------+-----------------+---------+
 //
 // The attributes are those of the section's first entry: batch start (4), batch size (4), fence (8) and generation (8).
+//
+// Verified is 1 if the batch fitted its own checksum after the sections had been given theirs. Only then
+// may a section's checksum stand in for the batch's. Earlier releases wrote no such field, and ignore it.
 //
 // The checksums are seeded as the batch's is. None covers directoryBit, so the directory's own is
 // inverted: otherwise one flipped bit would make it pass for the batch. A directory is only a
@@ -25,6 +28,7 @@ import (
 const (
 	directoryBit = 1 << 31
 	sectionSize  = 44
+	verifiedSize = 4
 	// With sections of at least this fraction of their batch, a directory fits the first block.
 	maxSections = 40
 )
@@ -42,7 +46,7 @@ func sectionBytesOf(raw []byte, least int64) int {
 
 // directorySize is the room to leave for a directory, before the batch has been looked into.
 func directorySize(raw []byte, sectionBytes int) int64 {
-	return int64(batchOverhead + batch.HeaderSize + 4 + sectionSize*(2*(len(raw)/sectionBytes)+1))
+	return int64(batchOverhead + batch.HeaderSize + 4 + sectionSize*(2*(len(raw)/sectionBytes)+1) + verifiedSize)
 }
 
 // encodeDirectory fills buf, whose length is from [directorySize].
@@ -57,6 +61,9 @@ func (i identity) encodeDirectory(buf []byte, offset loglet.Offset, b batch.Batc
 		d = le.AppendUint32(d, i.batchCRC(offset, b[s.From:s.To]))
 	}
 	clear(d[len(d):cap(d)])
+	if batch.Unchanged(b) {
+		le.PutUint32(buf[len(buf)-verifiedSize:], 1)
+	}
 	le.PutUint32(buf, directoryBit|uint32(cap(d)))
 	le.PutUint32(buf[4:], ^i.batchCRC(offset, d[:cap(d)]))
 }
@@ -79,6 +86,10 @@ func (i identity) decodeDirectory(body []byte, offset loglet.Offset) directory {
 }
 
 func (d directory) header() batch.Batch { return batch.Batch(d[:batch.HeaderSize]) }
+
+func (d directory) verified() bool {
+	return (len(d)-batch.HeaderSize-4)%sectionSize == verifiedSize && le.Uint32(d[len(d)-verifiedSize:]) == 1
+}
 
 func (d directory) count() int { return int(le.Uint32(d[batch.HeaderSize:])) }
 

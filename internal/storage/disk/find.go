@@ -110,7 +110,7 @@ func (i identity) findIn(file File, p point, q loglet.Query) (loglet.Excerpt, er
 	if found == nil {
 		return loglet.Excerpt{}, errNoShortcut
 	}
-	if d := i.decodeDirectory(found.block[headerSize:], found.From); d != nil {
+	if d := i.decodeDirectory(found.block[headerSize:], found.From); d != nil && d.verified() {
 		return i.findByDirectory(file, found, d, q)
 	}
 	frame, err := i.readPart(file, found, 0, int(found.size/blockSize)*len(found.block))
@@ -119,7 +119,9 @@ func (i identity) findIn(file File, p point, q loglet.Query) (loglet.Excerpt, er
 	}
 	var batches [][]byte
 	for _, b := range i.intactBatches(frame, found.header, found.Range) {
-		batches = append(batches, b)
+		if batch.Unchanged(b) {
+			batches = append(batches, b)
+		}
 	}
 	if len(batches) != int(found.To-found.From) {
 		return loglet.Excerpt{}, errNoShortcut

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/internal/process/buffer"
+	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -72,11 +73,11 @@ func (c *copyFile) fromMemory(from, to loglet.Offset, limit int) ([][]byte, buff
 
 // prefix returns up to count batches, stopping at a missing one or once they reach limit bytes.
 func prefix(batches [][]byte, count loglet.Offset, limit int) [][]byte {
-	for n, batch := range batches {
-		if batch == nil || loglet.Offset(n) == count || n > 0 && limit <= 0 {
+	for n, raw := range batches {
+		if raw == nil || loglet.Offset(n) == count || n > 0 && limit <= 0 {
 			return batches[:n]
 		}
-		limit -= len(batch)
+		limit -= len(raw)
 	}
 	return batches
 }
@@ -194,7 +195,7 @@ func (c *copyFile) scrubSome(t *loop.Task, rest Range, tags *retagging) (Range, 
 func (c *copyFile) fetch(t *loop.Task, points []point) (batches [][]byte, holder *buffer.Buffer, err error) {
 	var lost []point
 	err = c.readWarily(t, func(file File) (err error) {
-		batches, holder, lost, err = readPoints(file, c.identity, points)
+		batches, holder, lost, err = readPoints(file, c.identity, points, c.store.opts.Opaque)
 		return err
 	})
 	if len(lost) > 0 {
@@ -212,7 +213,11 @@ func (c *copyFile) fetch(t *loop.Task, points []point) (batches [][]byte, holder
 
 // readPoints reads the batches of points that [index.locate] returned. Those
 // that are damaged are nil, and are listed in lost. The others lie in holder, to which the caller gets a reference.
-func readPoints(file File, i identity, points []point) (batches [][]byte, holder *buffer.Buffer, lost []point, err error) {
+//
+// An earlier release may have stored a batch that had changed on its way here, and such a batch passes
+// the frame's checksum. It counts as damaged, so that it is mended. A recovery must not judge so:
+// it would take the batch for a torn write, although the batch was acknowledged.
+func readPoints(file File, i identity, points []point, opaque bool) (batches [][]byte, holder *buffer.Buffer, lost []point, err error) {
 	first, last := points[0], points[len(points)-1]
 	size := last.end() - first.position
 	holder = buffer.Get(int(size + blockSize))
@@ -232,8 +237,10 @@ func readPoints(file File, i identity, points []point) (batches [][]byte, holder
 				position += blockSize
 				continue
 			}
-			for offset, batch := range i.intactBatches(gather(rest[:h.size]), h, p.Range) {
-				batches[offset-first.From] = batch
+			for offset, raw := range i.intactBatches(gather(rest[:h.size]), h, p.Range) {
+				if opaque || batch.Unchanged(raw) {
+					batches[offset-first.From] = raw
+				}
 			}
 			position = h.end()
 		}

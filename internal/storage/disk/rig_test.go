@@ -110,7 +110,14 @@ type rig struct {
 
 func start(t testing.TB, fs disk.FS) *rig { return startWith(t, fs, memfs.SmallOptions(), 1) }
 
+// startWith starts a store whose batches may be any bytes.
 func startWith(t testing.TB, fs disk.FS, opts disk.Options, seed uint64) *rig {
+	t.Helper()
+	opts.Opaque = true
+	return startExactly(t, fs, opts, seed)
+}
+
+func startExactly(t testing.TB, fs disk.FS, opts disk.Options, seed uint64) *rig {
 	t.Helper()
 	d := &driver{now: time.Unix(0, 0), rand: rand.New(rand.NewPCG(seed, 0))}
 	r := &rig{driver: d, t: t, loop: loop.New(d, rand.NewPCG(seed, 1)), fs: fs, opts: opts}
@@ -123,7 +130,7 @@ func startWith(t testing.TB, fs disk.FS, opts disk.Options, seed uint64) *rig {
 }
 
 // next starts another incarnation, on fs.
-func (r *rig) next(fs disk.FS) *rig { return startWith(r.t, fs, r.opts, r.rand.Uint64()) }
+func (r *rig) next(fs disk.FS) *rig { return startExactly(r.t, fs, r.opts, r.rand.Uint64()) }
 
 func await[T any](r *rig, call func(done func(T, error))) (value T, err error) {
 	r.t.Helper()

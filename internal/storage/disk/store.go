@@ -59,6 +59,8 @@ type Options struct {
 	FreeStep     int64         // freed at a time; smaller files are not reused
 	Reserve      int64         // left free for the metadata store
 	OpenFiles    int           // kept open when not in use
+	// Opaque is for tests whose batches are any bytes, and so have no checksums of their own.
+	Opaque bool
 }
 
 func (o Options) withDefaults() Options {
@@ -76,6 +78,7 @@ func (o Options) withDefaults() Options {
 		FreeStep:     cmp.Or(o.FreeStep, 1<<20),
 		Reserve:      cmp.Or(o.Reserve, 256<<20),
 		OpenFiles:    cmp.Or(o.OpenFiles, MaxOpenFiles),
+		Opaque:       o.Opaque,
 	}
 }
 
