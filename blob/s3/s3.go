@@ -17,7 +17,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/middleware"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -36,8 +35,7 @@ type bucket struct {
 
 func openBucket(ctx context.Context, u *url.URL) (blob.Store, error) {
 	query := u.Query()
-	// This client fetches credentials. Those are small, and every call waits while they are fetched.
-	cfg, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(awshttp.NewBuildableClient().WithTimeout(blob.DefaultPatience)))
+	cfg, err := loadConfig(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +45,7 @@ func openBucket(ctx context.Context, u *url.URL) (blob.Store, error) {
 			o.BaseEndpoint = &endpoint
 		}
 		o.HTTPClient = newWatchedClient(o.HTTPClient.(*awshttp.BuildableClient))
+		o.Credentials = renewing(o.Credentials)
 		o.DisableLogOutputChecksumValidationSkipped = true
 		if o.BaseEndpoint != nil {
 			// Other vendors seldom have a host name for each bucket, or trailing checksums.
@@ -125,8 +124,7 @@ func (b *bucket) isListed(ctx context.Context, name string, answer *s3.GetObject
 func (b *bucket) List(ctx context.Context, prefix string) ([]blob.Object, error) {
 	var objects []blob.Object
 	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.key(prefix)})
-	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+	for page, err := range allPages(ctx, pages, endOfObjects) {
 		if err != nil {
 			return nil, err
 		}

@@ -112,8 +112,7 @@ func (b *bucket) abort(ctx context.Context, key, upload *string) error {
 // Sweep implements [blob.Sweeper].
 func (b *bucket) Sweep(ctx context.Context, prefix string, idle time.Duration) error {
 	pages := s3.NewListMultipartUploadsPaginator(b.client, &s3.ListMultipartUploadsInput{Bucket: &b.name, Prefix: b.key(prefix)})
-	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+	for page, err := range allPages(ctx, pages, endOfUploads) {
 		if err != nil {
 			return unlessEnded(err)
 		}
@@ -139,8 +138,7 @@ func (b *bucket) Sweep(ctx context.Context, prefix string, idle time.Duration) e
 func (b *bucket) lastTouched(ctx context.Context, upload types.MultipartUpload) (time.Time, error) {
 	touched := aws.ToTime(upload.Initiated)
 	pages := s3.NewListPartsPaginator(b.client, &s3.ListPartsInput{Bucket: &b.name, Key: upload.Key, UploadId: upload.UploadId})
-	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+	for page, err := range allPages(ctx, pages, endOfParts) {
 		if err != nil {
 			return touched, err
 		}
