@@ -18,6 +18,8 @@ var ErrTimeout = errors.New("timed out")
 type Task struct {
 	*Loop
 
+	// body is dropped when the task ends, so that a handle on the task keeps nothing that it worked on.
+	body   func(*Task)
 	resume func() (struct{}, bool)
 	stop   func()
 	yield  func(struct{}) bool
@@ -37,7 +39,7 @@ type unwinding struct{}
 
 // Go starts f as a task, soon.
 func (l *Loop) Go(f func(*Task)) *Task {
-	t := &Task{Loop: l}
+	t := &Task{Loop: l, body: f}
 	t.stepFunc = t.step
 	t.entry = l.tasks.PushBack(t)
 	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
@@ -48,7 +50,7 @@ func (l *Loop) Go(f func(*Task)) *Task {
 			}
 		}()
 		t.yield = yield
-		f(t)
+		t.body(t)
 	})
 	t.wake()
 	return t
@@ -88,7 +90,7 @@ func (t *Task) unwind() {
 }
 
 func (t *Task) finish() {
-	t.cancelled = true
+	t.cancelled, t.body = true, nil
 	t.tasks.Remove(t.entry)
 	for _, child := range t.children {
 		child.Cancel()

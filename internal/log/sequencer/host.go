@@ -259,6 +259,7 @@ func (s *Sequencer) AwaitSaved(t *loop.Task) {
 func (s *Sequencer) retire() {
 	if s != nil {
 		s.close(errSucceeded)
+		s.passedTo = nil // Otherwise whoever still has this sequencer would keep all its successors.
 	}
 }
 

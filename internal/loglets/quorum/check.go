@@ -133,7 +133,10 @@ func (q *Loglet) CheckOpen(t *loop.Task, p loglet.Placement) error {
 
 // check may be asked of a node that is no member, which then says that the copy is sealed.
 func (r *Replica) check(_ string, req *memberRequest, reply func(*openReply, error)) {
-	answer := &openReply{Sealed: r.state(req.Member).sealed}
+	if len(req.Members) == 0 { // See [Loglet.PrepareForLater].
+		r.state(req.Member).prepared = true
+	}
+	answer := &openReply{Sealed: r.openState(req.Member).sealed}
 	for _, m := range req.Members {
 		answer.Boots = append(answer.Boots, r.witness.LatestBoot(m.Node, m.Disk))
 	}

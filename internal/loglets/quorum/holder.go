@@ -52,7 +52,9 @@ func (r *Replica) hold(_ string, req *writeRequest, reply func(*openReply, error
 	r.feed(c, req)
 	r.witness.Wake()
 	r.Ring.Cover(req.Member.Copy, req.Covered)
+	c.holding++
 	r.Ring.Hold(req.Member.Copy, req.From, req.Blobs, req.Refs, req.Commit, func(err error) {
+		c.holding--
 		reply(&openReply{Sealed: c.sealed, Took: r.endpoint.Since(arrived)}, err)
 	})
 }
