@@ -36,6 +36,9 @@ the backup's end.`,
 	keys := cmd.Flags().StringArray("encrypt-to", nil, "encrypt to these age public `keys`, separated by commas or white space")
 	flags.clientFlags = addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if flags.follow {
+			runAsService(cmd)
+		}
 		for _, list := range *keys {
 			some := strings.Fields(strings.ReplaceAll(list, ",", " "))
 			if len(some) == 0 { // The command that was to print the key has failed.

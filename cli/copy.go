@@ -36,6 +36,9 @@ The copier needs to read SOURCE, and admin on TARGET.`,
 	confirm := addConfirmation(cmd, "accept the risk of --replicas 1")
 	flags.clientFlags = addLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if flags.follow {
+			runAsService(cmd)
+		}
 		there := other.beside(flags.clientFlags)
 		if other.endpoints == nil && args[0] == args[1] {
 			return withHelpHint(cmd, errors.New("a log cannot be copied onto itself: give another TARGET, or --target-endpoints"))

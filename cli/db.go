@@ -26,7 +26,6 @@ import (
 	_ "github.com/switchyard-log/switchyard/blob/s3" // for s3:// URLs
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/configdb"
-	"github.com/switchyard-log/switchyard/internal/process/heap"
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 	"github.com/switchyard-log/switchyard/internal/serve/overload"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
@@ -108,6 +107,7 @@ client certificate instead: see --client-grant.`,
 }
 
 func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
+	runAsService(cmd)
 	ctx := cmd.Context()
 	config, err := f.config(ctx)
 	if err != nil {
@@ -120,7 +120,7 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 	if err := certs.RequireLoopback(f.listen); err != nil && f.certs == "" && !f.insecure {
 		return err
 	}
-	logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	logger := reportDropped(cmd, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 	identity, err := certs.Load(f.certs, logger)
 	if err != nil {
 		return err
@@ -158,7 +158,7 @@ func (f *dbFlags) run(cmd *cobra.Command, _ []string) error {
 		defer stop()
 		reserveLog(reserving, config.Replica.Log.Only(bounds.LogId), logger)
 	}
-	heap.Keep(ctx, dbHeap)
+	tuneDBRuntime(ctx, uint64(f.quota+f.history))
 	db, err := configdb.Start(ctx, config)
 	if err != nil {
 		return f.advise(err)

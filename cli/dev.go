@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
+	"github.com/switchyard-log/switchyard/internal/process/diagnostics"
 )
 
 const (
@@ -53,6 +54,7 @@ command. Kill or freeze a node to see what happens: dev does not revive it.`,
 	cmd.Flags().BoolVar(&config.Secure, "secure", false, "use TLS and access control, with certificates and an access token made in the directory")
 	must(cmd.MarkFlagDirname("dir"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		runAsService(cmd)
 		config.NodeArgs = args
 		if localcluster.Exists(config.Dir) {
 			// The directory knows better than a default.
@@ -63,7 +65,9 @@ command. Kill or freeze a node to see what happens: dev does not revive it.`,
 				config.Port = 0
 			}
 		}
-		return runDev(cmd.Context(), config, cmd.OutOrStdout())
+		out := &diagnostics.Queue{To: cmd.OutOrStdout()}
+		defer out.Flush()
+		return runDev(cmd.Context(), config, out)
 	}
 	return cmd
 }

@@ -61,10 +61,11 @@ The gateway then acts with each caller's token, and needs none of its own.`,
 }
 
 func (f *kafkaFlags) run(cmd *cobra.Command, _ []string) error {
+	runAsService(cmd)
 	if err := certs.RequireLoopback(f.listen); err != nil && f.certs == "" && !f.insecure {
 		return err
 	}
-	f.config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	f.config.Logger = reportDropped(cmd, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 	identity, err := certs.Load(f.certs, f.config.Logger)
 	if err != nil {
 		return err

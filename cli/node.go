@@ -37,6 +37,7 @@ by another node. Every initial member must be up for the first start.`,
   switchyard node --name d --dir /var/lib/switchyard --certs /etc/switchyard/certs --listen 10.0.0.4:7400 --join 10.0.0.1:7400`,
 		Args: takes(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			runAsService(cmd)
 			switch options := (&slog.HandlerOptions{Level: level}); format {
 			case "text":
 				config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
@@ -45,6 +46,7 @@ by another node. Every initial member must be up for the first start.`,
 			default:
 				return fmt.Errorf("--log-format is text or json, not %q", format)
 			}
+			reportDropped(cmd, config.Logger)
 			config.Version = cmd.Root().Version
 			tuneRuntime(cmd.Context(), cmp.Or(uint64(memory), availableMemory()), cores)
 			if err := embedded.ExitOnDiskFault(); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/process/diagnostics"
 	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
@@ -64,6 +65,9 @@ type progressBar struct {
 
 func newProgressBar(w io.Writer) *progressBar {
 	b := &progressBar{w: w}
+	if queue, ok := w.(*diagnostics.Queue); ok {
+		w = queue.To
+	}
 	if file, ok := w.(*os.File); ok {
 		info, err := file.Stat()
 		b.terminal = err == nil && info.Mode()&os.ModeCharDevice != 0

@@ -70,8 +70,10 @@ func Main(version string, options ...Option) int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	if cmd, err := newRootCommand(cmp.Or(version, recordedVersion()), options...).ExecuteContextC(ctx); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %s\n", cmd.CommandPath(), printable.Escape(strings.Join(strings.Fields(err.Error()), " ")))
+	cmd, err := newRootCommand(cmp.Or(version, recordedVersion()), options...).ExecuteContextC(ctx)
+	defer flush(cmd.ErrOrStderr())
+	if err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s: %s\n", cmd.CommandPath(), printable.Escape(strings.Join(strings.Fields(err.Error()), " ")))
 		return 1
 	}
 	return 0

@@ -21,6 +21,24 @@ var nodeHeap = heap.Bounds{Floor: 256 << 20, Percent: 200}
 // keys and values would take over 40 GB, so a large heap grows by only a quarter.
 var dbHeap = heap.Bounds{Floor: 256 << 20, Ceiling: 4 << 30, Percent: 100}
 
+// limitMemory has the collector keep what it manages within so many bytes, unless the environment has chosen.
+func limitMemory(managed uint64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(managed))
+	}
+}
+
+// tuneDBRuntime is [tuneRuntime] for a database that may hold so many bytes. A heap of
+// that size counts as large, since the replica has been given memory to fit.
+func tuneDBRuntime(ctx context.Context, data uint64) {
+	if container, err := memlimit.FromCgroup(); err == nil {
+		limitMemory(container - container/10)
+	}
+	bounds := dbHeap
+	bounds.Ceiling = min(max(data, bounds.Floor), bounds.Ceiling)
+	heap.Keep(ctx, bounds)
+}
+
 // unmanagedBytes is the least that is left for what Go's runtime does not manage: the program,
 // the buffers for large writes, and etcd's mapped files. Package overload keeps clients within the rest.
 const unmanagedBytes = 160 << 20
@@ -55,9 +73,7 @@ func tuneRuntime(ctx context.Context, memory uint64, cores int) {
 	limitProcs(cores)
 	files.Reserve()
 	go heap.KeepHuge(ctx, func() bool { return files.Open() > manyFiles })
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(memory - min(max(unmanagedBytes, memory/10), memory/2)))
-	}
+	limitMemory(memory - min(max(unmanagedBytes, memory/10), memory/2))
 	if heap.Keep(ctx, nodeHeap) {
 		go heap.KeepWarm(ctx)
 	}

@@ -2,7 +2,7 @@
 # The ports are those of `switchyard dev`, so the command line finds the nodes by itself.
 x-node: &node
   image: switchyard
-  restart: on-failure
+  restart: unless-stopped
   stop_grace_period: 30s
   environment:
     SWITCHYARD_DIR: /var/lib/switchyard/data

@@ -200,7 +200,9 @@ func TestEndpoints(t *testing.T) {
 
 		hello := fmt.Sprintf(`{"cluster": %q, "from": "n2", "to": "n1"}`, strings.Split(root.text, "_")[1])
 		exchange(t, inner["mesh"], node, "switchyard mesh 3\n\x01\x00\x00\x00"+string(binary.LittleEndian.AppendUint32(nil, uint32(len(hello))))+hello)
-		assert.Contains(t, string(must(os.ReadFile(n1.Log))(t)), `the certificate of \"n9\", not of \"n2\"`)
+		await(t, "n1 has logged the refusal", func() bool {
+			return strings.Contains(string(must(os.ReadFile(n1.Log))(t)), `the certificate of \"n9\", not of \"n2\"`)
+		})
 	})
 
 	t.Run("oversized and malformed", func(t *testing.T) {
