@@ -1,0 +1,23 @@
+# A batch that changes on its way to a replica is acknowledged, and readers get different entries
+
+A model testing faults from the field found it: a wrong answer, and with a second fault a loss. **Fixed.**
+
+- **How it showed.** Without TLS, a firewall rule changed two bytes between a sequencer and a replica, so that TCP's checksum still fitted. Readers at some nodes got an entry that nobody had appended, through swaps, scrubs and restarts, and `status` was healthy.
+- **Cause.** Bytes were given a new checksum before the one that they came with had been compared. The replica never looked at the batch's CRC, the disk summed what it was given, the scrub compared only the disk's sums, and an excerpt got a fresh one.
+- **Fix.** Each hop now compares what the last one gave.
+
+  | Hop | Check |
+  |---|---|
+  | Gateway to sequencer | The record's CRC, which gateways have always sent for deduplication. A copier's records get one too |
+  | To a replica or a holder, in an append, a seal's repair or a fill | The batch's own CRC, before it is relayed, fed to readers, written or acknowledged. That covers stripes, rings and compressed batches |
+  | From a disk, for a read, a lookup or the scrub | The batch's CRC as well as the frame's. A copy that is already wrong counts as damaged, and is mended like any other |
+  | A lookup that reads only a section of a large batch | The directory says whether the batch fitted its CRC after the sections were summed. If not, the batch is read whole |
+  | To an archive, a tag index, a filter, a decompression or a copier | These already took only batches that had passed `batch.Check` |
+  | Every other message between nodes | A stamp with CRC32Cs ahead of each frame of the mesh. One that does not fit ends the connection, and is logged |
+
+- **What was considered.**
+  - Judging the batch's CRC in recovery too. A wrong batch in the last group would then pass for a torn write and be cut off, although it had been acknowledged.
+  - Gating the stamps on the cluster version, or negotiating. The mesh's connections go one way, and an earlier sender hangs up if it hears anything. But earlier receivers drop a frame of no kind, so a stamp has that form and needs neither.
+  - One checksum behind each frame. A changed length would leave the receiver waiting for up to 160 MB on a quiet lane, so the lengths have their own, ahead of them.
+- **Tests.** `TestNoEntryIsAcknowledgedByReplicasThatGotItChanged`, `TestAHolderKeepsNoBatchThatItGotChanged` and `TestBytesThatChangeOnAnyHopReachNoDiskAndNoReader` in `test/sim`, `TestABatchThatWasStoredWrongIsNeverServedAndCanBeMended` in package disk, and `TestAFrameThatChangesOnItsWayEndsTheConnectionAndIsNotDelivered` in package mesh.
+- **Cost.** A directory has four more bytes, which earlier releases take for padding. A lookup in a large batch that an earlier release stored reads all of it, which is up to 1 MiB in place of 40 KiB. A frame has 21 more bytes, with TLS too.
