@@ -843,6 +843,12 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [On busy machines, a reader of ranges gets 2 MiB/s and never catches up](bugs/polling-reader-starves.md) | The recorder, a stall | Fixed |
 | [Trims give no room back when several logs share a quota](bugs/shared-quota-never-frees.md) | A model testing the core, a stall | **Partly fixed** |
 | [`take-archives` takes a mirror that nobody has claimed for a second cluster's](bugs/unclaimed-mirror-is-second-owner.md) | A model testing the operator's tools, a refusal | Fixed |
+| [A batch that changes on its way to a replica is acknowledged, and readers get different entries](bugs/changed-in-transit.md) | A model testing faults from the field, a wrong answer | Fixed |
+| [If the reader of the nodes' output has gone or stalls, the first failure ends or hangs every node](bugs/unread-output.md) | A model testing faults from the field, an outage | Fixed |
+| [A node's memory grows at every roll of a segment](bugs/sequencers-never-freed.md) | A model testing the core at its limits, a crash | Fixed |
+| [A bucket's listing that is cut short is taken for the whole](bugs/listing-cut-short.md) | A model testing faults from the field, a wrong answer | Fixed |
+| [A rotated key makes a bucket unreadable until a restart](bugs/rotated-bucket-key.md) | A model testing faults from the field, an outage | Fixed |
+| [A small database takes far more memory than is advised](bugs/small-database-memory.md) | A model testing faults from the field, a crash | Fixed |
 | [`status` gives no warning before `--metadata-certs` expire](bugs/etcd-certificate-unwatched.md) | A model testing the operator's tools, a missing warning | Fixed |
 | [The runbook's rescue backup fails on a cluster with TLS](bugs/rescue-needs-as-node.md) | A model testing the operator's tools, a wrong document | Fixed |
 | [A Kafka consumer with a bare offset goes on in another history, or in a later log of the name](bugs/kafka-bare-offset.md) | Found by reading, a wrong answer | **Partly fixed** |
