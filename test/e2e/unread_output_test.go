@@ -45,9 +45,9 @@ func TestNoServiceEndsOrWaitsForTheReaderOfItsOutput(t *testing.T) {
 			log := c.createLog(t, "orders", nil, "first")
 			c.createLog(t, "db", nil)
 			c.awaitAllHealthy(t)
-			ready := func(address string) func() bool {
+			ready := func(base string) func() bool {
 				return func() bool {
-					answer, err := (&http.Client{Timeout: 5 * time.Second}).Get("http://" + address + "/readyz")
+					answer, err := (&http.Client{Timeout: 5 * time.Second}).Get(base + "/readyz")
 					return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
 				}
 			}
@@ -63,7 +63,7 @@ func TestNoServiceEndsOrWaitsForTheReaderOfItsOutput(t *testing.T) {
 			address := fmt.Sprint("127.0.0.1:", localtest.Ports(t))
 			db := c.command(t).lasting().prepare([]string{"db", "--log", "db", "--dir", t.TempDir(), "--single-replica", "--listen", address})
 			startUnread(t, db, gone)
-			await(t, "the database is ready", ready(address))
+			await(t, "the database is ready", ready("http://"+address))
 
 			for _, service := range []*exec.Cmd{db, node} {
 				require.NoError(t, service.Process.Signal(syscall.SIGTERM))

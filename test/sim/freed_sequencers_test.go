@@ -24,6 +24,9 @@ func TestASequencerThatHasBeenSucceededOnItsNodeIsFreed(t *testing.T) {
 			later = append(later, weak.Make(current()))
 		}
 		s.wait(2 * time.Minute) // Every timer has run out.
+		for _, d := range s.audit.dossiers {
+			d.successor = nil // The auditor has no more use for it.
+		}
 		runtime.GC()
 		for i, p := range later[:3] {
 			s.expect(p.Value() == nil, "sequencer %d is kept", i+2)
