@@ -72,7 +72,7 @@ func (ns *nodes) connect(n *node, r *router) *conn {
 	c := &conn{nodes: ns, node: n, router: r}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.wanted, c.abandon = context.WithCancel(c.ctx)
-	c.direct = direct.Client{Endpoint: n.endpoint, Dial: c.dial, Attempt: c.attempt, Transport: ns.transport, Caller: ns.caller, Codec: codec{}}
+	c.direct = direct.Client{Endpoint: n.endpoint, Dial: c.dial, Attempt: c.attempt, Transport: ns.transport, Caller: ns.caller, Codec: codec{}, Checksums: true}
 	ns.mu.Lock()
 	open := ns.open != nil
 	if open {

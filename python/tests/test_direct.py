@@ -68,6 +68,7 @@ def test_vector(vector: dict[str, Any]) -> None:
         async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
             shared: Any = Shared()
             channel = _direct.Channel(_dial.Session(f"127.0.0.1:{server.sockets[0].getsockname()[1]}"), None, shared)
+            channel.checksums = vector.get("checksums", False)
             try:
                 for each in calls:
                     await make(channel, each)

@@ -43,6 +43,8 @@ type Client struct {
 	// Caller, if set, gives each call its headers.
 	Caller credentials.PerRPCCredentials
 	Codec  encoding.CodecV2
+	// Checksums has messages checked both ways, unless TLS does that. See checksum.go.
+	Checksums bool
 
 	// answered is set once the server has shown that it takes direct connections.
 	answered atomic.Bool
@@ -68,10 +70,11 @@ type clientConn struct {
 	framedConn
 	client *Client
 	// The parts that each message passes through lie side by side. Among thousands of connections, every other object costs a cache miss.
-	reader bufio.Reader // behind in
-	outlet outlet
-	sender Sender
-	secure bool // whether TLS lies between the frames and the outlet
+	reader   bufio.Reader // behind in
+	outlet   outlet
+	sender   Sender
+	stamping stamping
+	secure   bool // whether TLS lies between the frames and the outlet
 	// yielded is the call that has given up the connection and may not have had its status yet. See [Stream.Yield].
 	yielded *Stream
 	// broken is set once the connection takes no more calls, and closed once it need not be closed any more.
@@ -254,7 +257,8 @@ func (l *clientConn) greet(ctx context.Context, raw net.Conn) error {
 	if err != nil {
 		return err
 	}
-	if l.framedConn = newFramedConn(conn, l.client.Codec); !l.secure {
+	if l.framedConn = newFramedConn(conn, l.client.Codec, &l.stamping); !l.secure {
+		l.stamping.sends.Store(l.client.Checksums)
 		l.in.Reset(&l.outlet) // Writes keep to the socket itself, which can gather them.
 	}
 	l.reader, l.in = *l.in, &l.reader

@@ -57,7 +57,8 @@ type Sender struct {
 	conn *clientConn
 	// opening is the stream, until the first Begin has made sure that its call is sent.
 	opening *Stream
-	start   int // of the message, in the buffer that Begin has returned
+	// These are where the frame and its message begin, in the buffer that Begin has returned.
+	frame, start int
 }
 
 // Sender returns nil unless the call is an append stream, and its connection can be written without waiting.
@@ -76,7 +77,9 @@ func (s *Sender) Begin(bytes int) *[]byte {
 	if stream := s.opening; stream != nil {
 		before, stream.unsent, s.opening = mem.BufferSlice(stream.unsent), nil, nil
 	}
-	s.start = before.Len() + headerSize
+	if s.frame, s.start = before.Len(), before.Len()+headerSize; s.conn.stamping.sends.Load() {
+		s.start += stampSize
+	}
 	frames := Buffers.Get(s.start + bytes)
 	*frames = (*frames)[:s.start]
 	before.CopyTo(*frames)
@@ -87,7 +90,10 @@ func (s *Sender) Begin(bytes int) *[]byte {
 // If the kernel has not taken all of it, TrySend returns false, and [Sender.Flush] must come before any other send.
 func (s *Sender) TrySend(frames *[]byte) (sent bool) {
 	defer Buffers.Put(frames)
-	putHeader((*frames)[s.start-headerSize:], kindMessage, len(*frames)-s.start)
+	payload := s.frame + headerSize
+	if putHeader((*frames)[s.frame:], kindMessage, len(*frames)-payload); payload < s.start {
+		appendStamp((*frames)[:payload], sumOf(kindMessage, (*frames)[s.start:]))
+	}
 	l := s.conn
 	l.outlet.hold(len(*frames))
 	to := io.Writer(&l.outlet)
@@ -207,7 +213,11 @@ func (s *Stream) decodeInPlace(message Decoder) (done bool, _ error) {
 		return false, err
 	}
 	_, _ = in.Discard(len(frame)) // They are in the buffer, and stay there until the next read.
-	return true, message.Decode(frame[headerSize:])
+	payload, err := s.conn.stamping.open(kind, frame[headerSize:])
+	if err != nil {
+		return false, err
+	}
+	return true, message.Decode(payload)
 }
 
 // finish ends the call as the server says, and lets go of the connection.

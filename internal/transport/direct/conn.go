@@ -91,9 +91,10 @@ func putHeader(header []byte, kind byte, size int) {
 
 // A framedConn is either end of a connection. One goroutine may read while another writes.
 type framedConn struct {
-	conn  net.Conn // perhaps through TLS
-	codec encoding.CodecV2
-	in    *bufio.Reader
+	conn   net.Conn // perhaps through TLS
+	codec  encoding.CodecV2
+	in     *bufio.Reader
+	stamps *stamping
 	// credit is the most memory that a header alone is given. It grows by what has been received.
 	credit int
 	// reserve is [Guards.Reserve], if there is one.
@@ -104,8 +105,8 @@ type framedConn struct {
 	quick net.Conn
 }
 
-func newFramedConn(conn net.Conn, codec encoding.CodecV2) framedConn {
-	return framedConn{conn: conn, codec: codec, in: bufio.NewReaderSize(conn, readBuffer), credit: firstCredit}
+func newFramedConn(conn net.Conn, codec encoding.CodecV2, stamps *stamping) framedConn {
+	return framedConn{conn: conn, codec: codec, stamps: stamps, in: bufio.NewReaderSize(conn, readBuffer), credit: firstCredit}
 }
 
 // readPreface reports whether the other end began as a direct connection does.
@@ -118,7 +119,7 @@ func (l *framedConn) readPreface() (bool, error) {
 	return true, nil
 }
 
-// read returns the next frame. Its payload is from pool, if there is one.
+// read returns the next frame, without any stamp. Its payload is from pool, if there is one.
 func (l *framedConn) read(limit int, pool mem.BufferPool) (kind byte, payload mem.Buffer, err error) {
 	header, err := l.in.Peek(headerSize)
 	if err != nil {
@@ -129,11 +130,24 @@ func (l *framedConn) read(limit int, pool mem.BufferPool) (kind byte, payload me
 		return 0, nil, fmt.Errorf("%w of %d bytes", errTooLarge, limit)
 	}
 	_, _ = l.in.Discard(headerSize) // They are in the buffer.
+	stamp := make([]byte, 0, stampSize)
+	if size >= stampSize {
+		start, err := l.in.Peek(stampSize)
+		if err != nil {
+			return 0, nil, err
+		} else if isStamped(start) {
+			stamp, size = append(stamp, start...), size-stampSize
+			_, _ = l.in.Discard(stampSize)
+		}
+	}
 	if pool == nil || mem.IsBelowBufferPoolingThreshold(size) {
 		payload, err = l.readOnCredit(size)
 	} else {
 		payload = mem.NewBuffer(pool.Get(size), pool)
 		_, err = io.ReadFull(l.in, payload.ReadOnlyData())
+	}
+	if err == nil {
+		err = l.stamps.check(kind, stamp, payload.ReadOnlyData())
 	}
 	return kind, payload, err
 }
@@ -180,7 +194,7 @@ func (l *framedConn) encode(f frames, message any) (frames, error) {
 	if err != nil {
 		return f, err
 	}
-	return f.add(kindMessage, payload...), nil
+	return l.stamps.add(f, kindMessage, payload...), nil
 }
 
 // write sends frames, and frees them.

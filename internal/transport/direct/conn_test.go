@@ -261,14 +261,14 @@ func TestMemoryIsGivenForBytesAndNotForAHeader(t *testing.T) {
 
 	for _, sent := range []int{headerSize, 100 << 10} {
 		conn := &meteredConn{sent: bytes.NewReader(frame[:sent])}
-		l := newFramedConn(conn, nil)
+		l := newFramedConn(conn, nil, new(stamping))
 		_, _, err := l.read(api.MaxMessageBytes, nil)
 		require.Error(t, err)
 		require.LessOrEqual(t, slices.Max(conn.room), sent+firstCredit)
 	}
 
 	conn := &meteredConn{sent: bytes.NewReader(slices.Concat(frame, frame))}
-	l := newFramedConn(conn, nil)
+	l := newFramedConn(conn, nil, new(stamping))
 	for range 2 {
 		conn.room = nil
 		_, got, err := l.read(api.MaxMessageBytes, nil)

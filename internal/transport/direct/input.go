@@ -71,7 +71,7 @@ func (p *PolledConn) read(b []byte) (int, error) {
 // parse hands on the messages that are whole, and returns the bytes that it has not used.
 func (p *PolledConn) parse(data []byte) (rest []byte) {
 	if p.arriving != nil && len(p.arriving.B) == p.size {
-		p.paused = !p.session.Receive(p.arriving.B)
+		p.deliver(p.arriving.B)
 		p.dropArriving()
 	}
 	for !p.paused && !p.finished && !p.discarding && len(data) >= headerSize {
@@ -97,7 +97,8 @@ func (p *PolledConn) parse(data []byte) (rest []byte) {
 			p.grow(data)
 			return nil
 		default:
-			p.paused, data = !p.session.Receive(data[:size:size]), data[size:]
+			p.deliver(data[:size:size])
+			data = data[size:]
 		}
 	}
 	if p.discarding {
@@ -105,6 +106,19 @@ func (p *PolledConn) parse(data []byte) (rest []byte) {
 	}
 	p.paused = p.paused || p.finished // What follows the end is the next call's.
 	return data
+}
+
+// deliver gives the session a message, unless that has changed on its way.
+func (p *PolledConn) deliver(payload []byte) {
+	message, err := p.link.stamping.open(kindMessage, payload)
+	if err != nil {
+		p.discardAfter(err)
+		return
+	}
+	if p.arriving != nil {
+		p.arriving.B = message
+	}
+	p.paused = !p.session.Receive(message)
 }
 
 // Keep may be called from [Session.Receive], and returns a buffer with its message. A large one is not copied.

@@ -16,9 +16,10 @@ import (
 // It is also the [net.Conn] beneath TLS, so that TLS goes on over a poller's reads and writes.
 type link struct {
 	// raw is the socket as Go's network poller has it. It is nil after [PolledConn.detach].
-	raw     net.Conn
-	secured net.Conn // nil in the clear
-	auth    credentials.AuthInfo
+	raw      net.Conn
+	secured  net.Conn // nil in the clear
+	auth     credentials.AuthInfo
+	stamping stamping
 	// early was received before the goroutine that is to read it took over.
 	early []byte
 	// idleSince is when the last call ended. Bytes that begin no call, such as a change of keys, do not keep a connection open.

@@ -81,9 +81,13 @@ func (o *orders) add(next order, payload []byte) {
 		if next.verb == send {
 			kind = kindMessage
 		}
-		var header [headerSize]byte
-		putHeader(header[:], kind, len(payload))
-		o.frames, next.size = append(append(o.frames, header[:]...), payload...), headerSize+len(payload)
+		start := len(o.frames)
+		if o.frames = append(o.frames, make([]byte, headerSize)...); next.conn.stamped {
+			o.frames = appendStamp(o.frames, sumOf(kind, payload))
+		}
+		o.frames = append(o.frames, payload...)
+		next.size = len(o.frames) - start
+		putHeader(o.frames[start:], kind, next.size-headerSize)
 		if last := len(o.list) - 1; last >= 0 && o.list[last].conn == next.conn && o.list[last].verb == send {
 			next.size += o.list[last].size
 			o.list = o.list[:last]

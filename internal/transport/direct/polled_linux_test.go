@@ -214,7 +214,7 @@ func (l *lot) connect(first []byte) *caller {
 	}
 	_, err = conn.Write(slices.Concat([]byte(preface), first))
 	require.NoError(l.t, err)
-	c := &caller{newFramedConn(conn, nil), nil, raw}
+	c := &caller{newFramedConn(conn, nil, new(stamping)), nil, raw}
 	ok, err := c.readPreface()
 	require.True(l.t, ok, err)
 	return c

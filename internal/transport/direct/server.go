@@ -160,7 +160,7 @@ func (s *Server) attend(link *link, limit time.Duration, prepare func(*serverCon
 	}
 	s.serving.Go(func() {
 		l := &serverConn{link: link, server: s, disown: context.AfterFunc(s.ctx, func() { raw.Close() })}
-		l.framedConn = newFramedConn(link.stream(), s.codec)
+		l.framedConn = newFramedConn(link.stream(), s.codec, &link.stamping)
 		l.in.Reset((*lateReader)(link))
 		if link.secured != nil {
 			l.beneath = link
@@ -286,7 +286,7 @@ func (s *serverStream) SendMsg(message any) error {
 }
 
 func (s *serverStream) sendStatus(err error) error {
-	return s.send(s.unsent.add(kindStatus, mem.SliceBuffer(encodeStatus(err))))
+	return s.send(s.stamps.add(s.unsent, kindStatus, mem.SliceBuffer(encodeStatus(err))))
 }
 
 func encodeStatus(err error) []byte {
@@ -320,6 +320,8 @@ func (s *serverStream) RecvMsg(message any) error {
 	switch kind, payload, err := s.read(api.MaxMessageBytes, nil); {
 	case errors.Is(err, errTooLarge):
 		return tooLarge(api.MaxMessageBytes)
+	case err == errChanged:
+		return err
 	case err != nil:
 		s.cancel()
 		return status.Errorf(codes.Canceled, "the caller has gone: %v", err)

@@ -25,6 +25,7 @@ import (
 type vector struct {
 	Name, Method, Outcome string
 	Headers               headers
+	Checksums             bool
 	Requests, Responses   []hexBytes
 	Error                 struct {
 		Code, Message string
@@ -118,7 +119,7 @@ func TestTheClientKeepsToTheVectors(t *testing.T) {
 		calls, clientSends, serverSends := v.connection()
 		conn := record(serverSends)
 		c := &Client{
-			Transport: insecure.NewCredentials(), Codec: verbatim{}, Caller: v.Headers,
+			Transport: insecure.NewCredentials(), Codec: verbatim{}, Caller: v.Headers, Checksums: v.Checksums,
 			Dial: func(context.Context, string) (net.Conn, error) { return conn, nil },
 		}
 		defer c.Close()

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import ssl
 import struct
+import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any
 
@@ -26,6 +27,7 @@ IDLE_LIMIT, FIRST_CALL_LIMIT = 30.0, 5.0
 _SMALL_RECORD = 2 << 10  # For each connection a node keeps a few times the largest TLS record that it was sent.
 _CALL, _MESSAGE, _END, _STATUS = 1, 2, 3, 4
 _HEADER = struct.Struct("<BI")
+_STAMP, _STAMP_TAG = struct.Struct("<2sI"), b"\xfd\x7f"
 _APPEND_STREAM = "/switchyard.v1.Log/AppendStream"
 _CARRIED = {
     "/switchyard.v1.Log/Append",
@@ -55,6 +57,8 @@ class _Link:
     def __init__(self, channel: "Channel", reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._channel, self.reader, self.writer = channel, reader, writer
         self.expiry: asyncio.TimerHandle | None = None  # while it is idle
+        self._stamps = channel.checksums and channel.tls is None
+        self._expects_stamps = False  # An earlier release's node sends none.
         channel.links.add(self)
 
     async def greet(self) -> bool:
@@ -64,6 +68,23 @@ class _Link:
             if (await self.reader.readexactly(1))[0] != due:
                 return False
         return True
+
+    def message(self, payload: bytes) -> bytes:
+        """Returns a message's frame."""
+        if not self._stamps:
+            return _frame(_MESSAGE, payload)
+        stamp = _STAMP.pack(_STAMP_TAG, zlib.crc32(payload, _MESSAGE))
+        return _HEADER.pack(_MESSAGE, _STAMP.size + len(payload)) + stamp + payload
+
+    def check(self, kind: int, payload: bytes) -> bytes:
+        """Returns a frame's payload without its stamp."""
+        if len(payload) >= _STAMP.size and payload.startswith(_STAMP_TAG):
+            self._expects_stamps, rest = True, payload[_STAMP.size :]
+            if _STAMP.unpack_from(payload)[1] == zlib.crc32(rest, kind):
+                return rest
+        elif not self._expects_stamps:
+            return payload
+        raise ConnectionError("a message has changed on its way: check the network, or use TLS")
 
     def rest(self, limit: float) -> None:
         self.expiry = asyncio.get_running_loop().call_later(limit, self.hang_up)
@@ -89,6 +110,7 @@ class Channel:
         self._session, self.tls = session, tls
         self.links: set[_Link] = set()
         self.idle: list[_Link] = []
+        self.checksums = True  # for connections without TLS
         self.refused = False  # the other end did not answer with the preface
         self._answered = False  # it has, on some connection
         self.before_call: Callable[[], Awaitable[None]] | None = None
@@ -270,16 +292,16 @@ class _Call:
             self._grpc_responses = aiter(self._grpc_call)
             return
         if isinstance(self._request, AsyncIterator):
-            self._sender = asyncio.create_task(self._send(link.writer))
+            self._sender = asyncio.create_task(self._send(link))
         else:
-            link.writer.write(self._opening + _frame(_MESSAGE, self._encode(self._request)))
+            link.writer.write(self._opening + link.message(self._encode(self._request)))
 
-    async def _send(self, writer: asyncio.StreamWriter) -> None:
+    async def _send(self, link: _Link) -> None:
         """The receiver learns why a write failed, since a status may be on its way."""
-        opening = self._opening  # It goes with the first message.
+        writer, opening = link.writer, self._opening  # The call goes with the first message.
         with contextlib.suppress(OSError):
             async for request in self._request:
-                frames = opening + _frame(_MESSAGE, self._encode(request))
+                frames = opening + link.message(self._encode(request))
                 if self._channel.tls:
                     writer.writelines(frames[at : at + _SMALL_RECORD] for at in range(0, len(frames), _SMALL_RECORD))
                 else:
@@ -296,7 +318,7 @@ class _Call:
         kind, size = _HEADER.unpack(await reader.readexactly(_HEADER.size))
         if kind not in (_MESSAGE, _STATUS) or size > MAX_MESSAGE:
             raise ConnectionError(f"the node sent a frame of kind {kind} and {size} bytes")
-        payload = await reader.readexactly(size)
+        payload = link.check(kind, await reader.readexactly(size))
         if kind == _MESSAGE:
             return self._decode(payload)
         status = Status.FromString(payload)
