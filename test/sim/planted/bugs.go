@@ -30,7 +30,7 @@ var bugs = []bug{
 		{replica, "if c.sealed || c.failed != nil {", "if c.failed != nil {"},
 	}},
 	{"restart-forgets-seal", "BUG_STRANGER_IS_OPEN", []edit{
-		{replica, "sealed: m.Incarnation != r.Incarnation", "sealed: m.Incarnation == 0"},
+		{"internal/loglets/quorum/tombstones.go", "sealed: sealed || m.Incarnation != r.Incarnation", "sealed: m.Incarnation == 0 || sealed"},
 	}},
 	{"repair-acknowledges", "BUG_REPAIR_ACKED", []edit{
 		{replica, "	case c.sealed:\n", "	case c.sealed && req.From < c.next:\nreply(&openReply{}, nil)\ncase c.sealed:\n"},
