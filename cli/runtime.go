@@ -28,14 +28,17 @@ func limitMemory(managed uint64) {
 	}
 }
 
-// tuneDBRuntime is [tuneRuntime] for a database that may hold so many bytes. A heap of
-// that size counts as large, since the replica has been given memory to fit.
+// programBytes is about what a process has resident besides what Go's runtime manages.
+const programBytes = 64 << 20
+
+// tuneDBRuntime is [tuneRuntime] for a database that may hold so many bytes. The manual advises
+// half as much again of memory.
 func tuneDBRuntime(ctx context.Context, data uint64) {
 	if container, err := memlimit.FromCgroup(); err == nil {
 		limitMemory(container - container/10)
 	}
 	bounds := dbHeap
-	bounds.Ceiling = min(max(data, bounds.Floor), bounds.Ceiling)
+	bounds.Fit = max(data, bounds.Floor)*3/2 - programBytes
 	heap.Keep(ctx, bounds)
 }
 

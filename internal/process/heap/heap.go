@@ -35,6 +35,9 @@ const (
 type Bounds struct {
 	Floor, Ceiling uint64
 	Percent        int
+	// Fit, if set, is what all the runtime's memory is to stay within, for as long as the live heap
+	// leaves room. A fixed limit would have a process that outgrows it collect all the time.
+	Fit uint64
 }
 
 // Keep keeps the heap in bounds until ctx ends. If GOGC is set it does nothing, and returns false.
@@ -43,9 +46,12 @@ func Keep(ctx context.Context, b Bounds) bool {
 		return false
 	}
 	var tune func(last int)
+	given := read("/gc/gomemlimit:bytes")
 	tune = func(last int) {
 		if ctx.Err() != nil {
-			debug.SetGCPercent(100)
+			if debug.SetGCPercent(100); b.Fit > 0 {
+				debug.SetMemoryLimit(int64(given))
+			}
 			return
 		}
 		// The runtime takes a live heap to be at least 4 MiB.
@@ -62,6 +68,12 @@ func Keep(ctx context.Context, b Bounds) bool {
 		if 10*next < 9*last || 9*next > 10*last { // Each change stops the world.
 			debug.SetGCPercent(next)
 			last = next
+		}
+		if b.Fit > 0 {
+			limit, was := min(max(b.Fit, (live+roots)*(100+minPercent)/100), given), read("/gc/gomemlimit:bytes")
+			if limit > was || limit < was-was/16 {
+				debug.SetMemoryLimit(int64(limit))
+			}
 		}
 		runtime.AddCleanup(new(*byte), tune, last) // after the next collection
 	}
