@@ -32,7 +32,11 @@ import (
 // A Client is a handle on one cluster. Share it: its logs, writers and readers
 // use one node, and what one of them learns of a failed node helps all.
 type Client struct {
+	// Handles are held weakly, so whatever an answer rests on is kept here.
 	terms  terms
+	moves  sync.Map // of *api.Move, by the log's name
+	shared sharedWriters
+
 	nodes  *nodes
 	router *router
 
@@ -138,7 +142,7 @@ func Dial(endpoints []string, opts ...Option) (*Client, error) {
 		unused.Close()
 	}
 	c := &Client{nodes: newNodes(endpoints, o), logs: map[string]weak.Pointer[Log]{}}
-	c.router = &router{nodes: c.nodes}
+	c.router, c.shared.of = &router{nodes: c.nodes}, map[sharedKey]*sharedSlot{}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }

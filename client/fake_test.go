@@ -58,6 +58,7 @@ type fakeCluster struct {
 	fence     uint64
 	answers   map[string][]fakeAnswer // by writer, then by sequence
 	forgotten map[string]bool
+	horizon   uint64        // the least epoch with which a forgotten writer goes on, if that is not zero
 	unborn    string        // a writer whose epoch is beyond the log's age
 	full      bool          // the table has room only for a batch whose predecessors are settled
 	window    time.Duration // that tail checks tell of
@@ -285,6 +286,17 @@ func (f *fakeCluster) forgetWriters() {
 		for name := range f.answers {
 			f.forgotten[name] = true
 		}
+		f.epoch++
+		f.horizon = f.epoch
+	})
+}
+
+// greet lets an unnamed writer that was forgotten go on with its numbering, if it has taken an epoch since.
+func (f *fakeCluster) greet(w *api.Writer) {
+	f.locked(func() {
+		if f.horizon > 0 && w.GetEpoch() >= f.horizon && !w.Replays {
+			delete(f.forgotten, w.Name)
+		}
 	})
 }
 
@@ -429,6 +441,7 @@ func (n *fakeNode) AppendStream(stream api.Log_AppendStreamServer) error {
 			}
 			if writer == "" {
 				writer = request.Writer.Name
+				f.greet(request.Writer)
 				var leave *api.Routing
 				for f.locked(func() { leave = n.cutFrom[request.Log] }); leave != nil; {
 					if !sleep(stream.Context(), api.Keepalive) || stream.Send(&api.AppendStreamResponse{Routing: leave}) != nil {

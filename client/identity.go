@@ -28,11 +28,11 @@ func (w *writer) ensureEpoch() error {
 	// A copy does not know all the logs that it descends from, so any copy counts.
 	replaced := w.logID != bounds.LogId && w.logID != 0 && !w.independent || w.onlyLog != bounds.LogId && w.onlyLog != 0
 	if replaced && bounds.Copy != nil {
-		w.identity = nil
+		w.dropIdentity()
 		return api.Errorf(api.Error_EXPIRED, "log %q is a copy, perhaps of the log in which this writer began; use a new writer", w.log.name).With(1)
 	}
 	if replaced {
-		w.identity = nil
+		w.dropIdentity()
 		return api.Errorf(api.Error_NO_SUCH_LOG, "log %q has been deleted, and another has its name", w.log.name)
 	}
 	identity := &api.Writer{Name: w.name, Epoch: w.epoch, LogId: bounds.LogId, Replays: w.named}
@@ -40,7 +40,11 @@ func (w *writer) ensureEpoch() error {
 		identity.Epoch = &bounds.Epoch
 	}
 	var used uint64
-	if !w.named {
+	// A writer that only needs a new epoch keeps its name, and so its one place in the log's table.
+	keepsName := !w.named && w.identity != nil && w.logID == bounds.LogId
+	if keepsName {
+		identity.Name = w.identity.Name
+	} else if !w.named {
 		identity.Name = api.RandomWriter + rand.Text()
 	} else if used, err = w.nextSequence(identity); err != nil {
 		return err
@@ -60,13 +64,28 @@ func (w *writer) ensureEpoch() error {
 	w.identity, w.logID, w.binds, w.takesTags = identity, bounds.LogId, bounds.BindsStreams, bounds.TakesTags
 	w.lastUse, w.window = began, time.Duration(bounds.DedupWindowMs)*time.Millisecond
 	w.queue.replayEnd, w.queue.covered = used, queued
-	if !w.named {
+	if !w.named && !keepsName {
 		w.queue.sequence, w.queue.pipelineStart = 0, 0
 		for _, b := range w.queue.batches {
 			b.attempts = 0
 		}
 	}
+	w.renewedAt = w.queue.sequence
 	return nil
+}
+
+// dropIdentity has the writer take a new one, and so a new name unless the caller chose that.
+func (w *writer) dropIdentity() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.identity = nil
+}
+
+// needsNewName reports whether the only attempt at the oldest batch has failed for the name's sake alone.
+// Besides expiry, a restore may have set a name's count back while its writer was idle. The lock is held.
+func (w *writer) needsNewName(e *api.Error) bool {
+	setBack := e.GetCode() == api.Error_OUT_OF_SEQUENCE && w.renewedAt > 0 && w.renewedAt == w.queue.sequence
+	return (e.GetAttemptDidNotLand() || setBack) && w.queue.batches[0].attempts == 1 && !w.named
 }
 
 // An accepted loss makes a log forget its writers. It takes an outage of leastLossOutage.

@@ -16,8 +16,9 @@ type Log struct {
 	id     uint64 // See [Log.Only].
 	shared sharedWriter
 	checks tailChecks
-	moving atomic.Pointer[api.Move] // See [Log.Moving].
-	closed *closedWriters           // shared with the handles that Only makes
+	closed *closedWriters // shared with the handles that Only makes
+	// ownMove is set in a handle that Only made. See [Log.lastMove].
+	ownMove *atomic.Pointer[api.Move]
 
 	readRetries, appendRetries retryBudget
 }
@@ -28,8 +29,13 @@ func (l *Log) Name() string { return l.name }
 // Only returns a handle that keeps to the log whose ID [Log.Bounds] gave. Once that log is deleted, its reads,
 // its writers, [Log.Lead], and its changes of trims, cursors, fences and policies fail with [ErrNoSuchLog], even if another log has the name.
 // Use it wherever a position comes from an earlier call. Its other calls still go by the name.
+// With an ID of zero it keeps to no log, and has a writer of its own behind [Log.Append].
 func (l *Log) Only(id uint64) *Log {
-	return &Log{client: l.client, name: l.name, id: id, closed: l.closed}
+	only := &Log{client: l.client, name: l.name, id: id, closed: l.closed, ownMove: new(atomic.Pointer[api.Move])}
+	if id == 0 {
+		only.shared.own = new(sharedSlot)
+	}
+	return only
 }
 
 // Append appends the entries as one atomic batch, and returns the position of

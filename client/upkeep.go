@@ -109,7 +109,7 @@ func (l *Log) move(ctx context.Context, request *api.MoveSegmentsRequest) (uint6
 		return api.NewAdminClient(to).MoveSegments(ctx, request)
 	})
 	if err == nil {
-		l.moving.Store(response.Move)
+		l.setLastMove(response.Move)
 	}
 	return response.GetBefore(), err
 }
@@ -118,7 +118,7 @@ func (l *Log) move(ctx context.Context, request *api.MoveSegmentsRequest) (uint6
 // caller's swap or move keeps that from finishing. If the handle has begun none, it reports on the log's last, whoever began it.
 // Parts of one program that move a log independently each need a handle of their own: see [Log.Only].
 func (l *Log) Moving(ctx context.Context) (*api.Progress, error) {
-	return l.client.progress(ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Log{Log: l.name}, Move: l.moving.Load()})
+	return l.client.progress(ctx, &api.GetProgressRequest{Of: &api.GetProgressRequest_Log{Log: l.name}, Move: l.lastMove()})
 }
 
 // SetPolicy replaces the log's policy, which [Log.Chain] shows. A policy whose

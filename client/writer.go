@@ -69,9 +69,11 @@ type writer struct {
 	exited chan struct{}
 
 	// Who the log knows this writer as, and which log that is; nil while it needs an epoch.
-	// Only the writer's own goroutine touches these, except that others may read logID under the lock.
+	// Only the writer's own goroutine touches these, except that others may read them under the lock.
 	identity *api.Writer
 	logID    uint64
+	// renewedAt is the first sequence number of the identity's epoch.
+	renewedAt uint64
 
 	mu sync.Mutex
 	// closed is set by Close, and soon after the client is closed. An append looks here and not at ctx, which lies elsewhere in memory.
@@ -403,7 +405,7 @@ func (w *writer) afterStream(s *appendStream, why error) time.Duration {
 		return 0
 	}
 	if errors.Is(why, errSpent) {
-		w.identity = nil
+		w.dropIdentity()
 		s.retry.failures++
 		return backoff(s.retry.failures - 1)
 	}
@@ -417,7 +419,7 @@ func (w *writer) afterStream(s *appendStream, why error) time.Duration {
 		return w.afterStream(s, errSpent)
 	}
 	w.failAll(e)
-	w.identity = nil // Its sequence may now have a gap.
+	w.dropIdentity() // Its sequence may now have a gap.
 	return 0
 }
 

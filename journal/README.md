@@ -851,6 +851,10 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [A small database takes far more memory than is advised](bugs/small-database-memory.md) | A model testing faults from the field, a crash | Fixed |
 | [`status` gives no warning before `--metadata-certs` expire](bugs/etcd-certificate-unwatched.md) | A model testing the operator's tools, a missing warning | Fixed |
 | [The runbook's rescue backup fails on a cluster with TLS](bugs/rescue-needs-as-node.md) | A model testing the operator's tools, a wrong document | Fixed |
+| [Services that append now and then fill the deduplication table](bugs/idle-writers-fill-table.md) | A model testing the clients, a stall | Fixed |
+| [Go's `Moving` says that a superseded move is done](bugs/moving-forgets-its-move.md) | Two models, a wrong answer | Fixed |
+| [The Python, Rust and Java clients keep something for every log that they have used](bugs/clients-keep-every-log.md) | A model testing the clients, a leak | Fixed |
+| [A writer that began before an upgrade never binds its streams](bugs/busy-writer-never-binds.md) | A model's review, a wrong answer | Fixed |
 | [A Kafka consumer with a bare offset goes on in another history, or in a later log of the name](bugs/kafka-bare-offset.md) | Found by reading, a wrong answer | **Partly fixed** |
 | [A Kafka producer that the log has forgotten repeats what it had in flight](bugs/kafka-first-batch-repeats.md) | Found by reading, a wrong answer | **Partly fixed** |
 | [A second standby is promoted, and told that nothing is missing](bugs/second-heir.md) | Models testing the operator's tools and reviewing the design, a wrong answer | Fixed |

@@ -7,9 +7,11 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -105,4 +107,19 @@ func TestAnEditOfAPolicyBringsNoLiftedRetentionBack(t *testing.T) {
 	}))(t)
 	p := must(log.Chain(bounded(t)))(t).Policy
 	require.Equal(t, []uint64{0, 1 << 30}, []uint64{p.RetainBytes, p.CursorBytes})
+}
+
+func TestAMoveOutlivesAHandleThatNobodyHolds(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	theirs := c.createLog(t, "orders", on()).Only(0)
+	grow(t, theirs, nil, on())
+	mine := must(client.Dial(c.Endpoints(), c.ClientOptions()...))(t)
+	defer mine.Close()
+	handle := weak.Make(mine.Log("orders"))
+	must(mine.Log("orders").Archive(bounded(t), 4, blockedArchive(t), client.Confirmed))(t)
+	require.NoError(t, theirs.Migrate(bounded(t), "quorum"))
+	await(t, "the handle has been collected", func() bool { runtime.GC(); return handle.Value() == nil })
+	_, err := mine.Log("orders").Moving(bounded(t))
+	require.ErrorIs(t, err, client.ErrSuperseded)
 }

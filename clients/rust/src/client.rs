@@ -1,12 +1,6 @@
 //! The handle on a cluster.
 
-use std::{
-    collections::HashMap,
-    fmt,
-    path::PathBuf,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use hyper::http::uri::Authority;
 use tokio::runtime::Handle;
@@ -15,9 +9,12 @@ use crate::{
     Channel, Error, ErrorKind, Log, Result, api,
     call::{Guard, unique_id},
     credentials::{AccessToken, TokenSource, trusting},
+    handles::Handles,
+    log::Target,
     nodes::Nodes,
     router::Router,
     rustls::ClientConfig,
+    terms::Terms,
 };
 
 /// A handle on one cluster. Clone it and share it: all its logs, writers and readers use one node, and one spare.
@@ -26,7 +23,8 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     router: Arc<Router>,
-    logs: Arc<Mutex<HashMap<String, Log>>>,
+    pub(crate) handles: Arc<Handles>,
+    terms: Arc<Terms>,
 }
 
 /// The settings of a [`Client`].
@@ -93,7 +91,7 @@ impl ClientBuilder {
         });
         let runtime = Handle::try_current().map_err(Error::invalid)?;
         let router = Router::new(Nodes::new(endpoints, tls, token), runtime, self.timeout);
-        Ok(Client { router: Arc::new(router), logs: Arc::default() })
+        Ok(Client { router: Arc::new(router), handles: Arc::default(), terms: Arc::default() })
     }
 }
 
@@ -118,7 +116,11 @@ impl Client {
 
     /// The handle on a log, the same one each time. It does not check that the log exists.
     pub fn log(&self, name: &str) -> Log {
-        self.logs.lock().unwrap().entry(name.into()).or_insert_with(|| Log::new(self.router.clone(), name)).clone()
+        self.handles.get(name, 0, || {
+            let (router, terms, handles) = (self.router.clone(), self.terms.clone(), Arc::downgrade(&self.handles));
+            let (append_budget, read_budget) = Default::default();
+            Log::of(Arc::new(Target { router, name: name.into(), append_budget, read_budget, terms, handles }), 0)
+        })
     }
 
     /// Creates a log with three replicas, and returns it once it takes appends.

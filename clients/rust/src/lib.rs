@@ -10,6 +10,7 @@ mod client;
 mod connection;
 mod credentials;
 mod error;
+mod handles;
 mod log;
 mod nodes;
 mod pieces;

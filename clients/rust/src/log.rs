@@ -1,12 +1,16 @@
 //! The handle on a log.
 
-use std::{fmt, sync::Arc};
+use std::{
+    fmt,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
 
 use crate::{
     Batch, Channel, Error, Read, Reader, Result, Writer, WriterOptions, api,
     call::{Guard, unique_id},
+    handles::Handles,
     retry::Budget,
     router::Router,
     terms::Terms,
@@ -28,7 +32,8 @@ pub(crate) struct Target {
     // Each log has its own budgets, so that a log that is stuck costs no other its retries.
     pub append_budget: Budget,
     pub read_budget: Budget,
-    pub terms: Terms,
+    pub terms: Arc<Terms>,
+    pub handles: Weak<Handles>,
 }
 
 /// One caller's time as the leader of a log. Give it to each of the leader's batches, with [`Batch::term`].
@@ -43,13 +48,12 @@ pub struct Term {
 }
 
 impl Log {
-    pub(crate) fn new(router: Arc<Router>, name: &str) -> Self {
-        let (append_budget, read_budget, terms) = Default::default();
-        let target = Arc::new(Target { router, name: name.into(), append_budget, read_budget, terms });
-        Self::of(target, 0)
+    /// Whether only the client has the handle, and the log is free to forget its shared writer.
+    pub(crate) fn may_go(&self) -> bool {
+        Arc::strong_count(&self.shared) == 1 && self.shared.outlived_window()
     }
 
-    fn of(target: Arc<Target>, id: u64) -> Self {
+    pub(crate) fn of(target: Arc<Target>, id: u64) -> Self {
         Self { shared: Arc::new(Writer::new(target.clone(), id, WriterOptions::default().independent())), id, target }
     }
 
@@ -59,7 +63,8 @@ impl Log {
     /// with `NoSuchLog`, even if another log has the name. Its other calls still go by the name.
     #[must_use]
     pub fn only(&self, log_id: u64) -> Self {
-        Self::of(self.target.clone(), log_id)
+        let make = || Self::of(self.target.clone(), log_id);
+        self.target.handles.upgrade().map_or_else(make, |handles| handles.get(self.name(), log_id, make))
     }
 
     /// The log's name.
@@ -100,14 +105,14 @@ impl Log {
         let api::TailResponse { fence, generation, log_id, .. } = self.bounds().await?;
         let log_id = if self.id == 0 { log_id } else { self.id };
         let writer = self.only(log_id).writer(); // The fence means nothing in a later log of the name.
-        let fence = fence.max(self.target.terms.least_fence(log_id, generation));
+        let fence = fence.max(self.target.terms.least_fence(self.name(), log_id, generation));
         let position = writer.append(Batch::new([announcement]).fence(fence, generation)).await?;
         // A fence lets its equals through, so adding one could make two leaders. No two calls get this sum, since a
         // later announcement has a higher position and no lower fence.
         let fence = fence.checked_add(position + 1);
         let fence = fence.ok_or_else(|| Error::invalid("the log's fence is too high to be raised: reset it"))?;
         let start = writer.append(Batch::default().fence(fence, generation)).await?;
-        self.target.terms.won(log_id, generation, fence);
+        self.target.terms.won(self.name(), log_id, generation, fence);
         Ok(Term { fence, generation, start })
     }
 

@@ -11,21 +11,24 @@ use std::{collections::HashMap, sync::Mutex};
 pub(crate) const NO_GENERATION: u64 = u64::MAX;
 
 /// The highest fence and its log's ID, by generation.
+type Highest = HashMap<u64, (u64, u64)>;
+
+/// Those of each log's name.
 #[derive(Default)]
-pub(crate) struct Terms(Mutex<HashMap<u64, (u64, u64)>>);
+pub(crate) struct Terms(Mutex<HashMap<String, Highest>>);
 
 impl Terms {
-    pub fn won(&self, log_id: u64, generation: u64, fence: u64) {
+    pub fn won(&self, log: &str, log_id: u64, generation: u64, fence: u64) {
         let mut terms = self.0.lock().unwrap();
-        let highest = terms.entry(generation).or_default();
+        let highest = terms.entry(log.into()).or_default().entry(generation).or_default();
         if fence > highest.0 {
             *highest = (fence, log_id);
         }
     }
 
     /// The lowest fence that cannot be that of a term in another log. It is zero if there was no such term.
-    pub fn least_fence(&self, log_id: u64, generation: u64) -> u64 {
-        match self.0.lock().unwrap().get(&generation) {
+    pub fn least_fence(&self, log: &str, log_id: u64, generation: u64) -> u64 {
+        match self.0.lock().unwrap().get(log).and_then(|terms| terms.get(&generation)) {
             Some(&(fence, won_in)) if won_in != log_id => fence.saturating_add(1),
             _ => 0,
         }

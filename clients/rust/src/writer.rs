@@ -10,7 +10,7 @@ mod wire;
 
 use std::{
     fmt,
-    sync::{Arc, Mutex, MutexGuard, OnceLock},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use tokio::sync::Notify;
@@ -85,10 +85,9 @@ pub struct Writer {
     pipeline: Pipeline,
 }
 
-/// Runs from the first send until a writer and all that resume it have been dropped.
+/// Ends the writer's task once a writer and all that resume it have been dropped.
 struct Task {
     shared: Arc<Shared>,
-    handle: OnceLock<AbortOnDropHandle<()>>,
 }
 
 /// What the callers share with the writer's task.
@@ -108,6 +107,8 @@ struct State {
     queue: Queue,
     identity: Identity,
     attempt: Attempt,
+    /// A send starts it, and it ends by itself once the writer is idle.
+    running: Option<AbortOnDropHandle<()>>,
 }
 
 impl Shared {
@@ -129,11 +130,22 @@ impl Shared {
 
 impl Writer {
     pub(crate) fn new(target: Arc<Target>, only_log: u64, options: WriterOptions) -> Self {
-        let state = State { queue: Queue::new(&options), identity: Identity::default(), attempt: Attempt::default() };
+        let state = State {
+            queue: Queue::new(&options),
+            identity: Identity::default(),
+            attempt: Attempt::default(),
+            running: None,
+        };
         let (state, queued, answered) = (Mutex::new(state), Notify::new(), Notify::new());
         let shared = Arc::new(Shared { target, only_log, options, state, queued, answered });
         let pipeline = shared.lock().queue.resume();
-        Self { task: Arc::new(Task { shared: shared.clone(), handle: OnceLock::new() }), shared, pipeline }
+        Self { task: Arc::new(Task { shared: shared.clone() }), shared, pipeline }
+    }
+
+    /// Whether the writer is at rest, and its log need no longer keep its name.
+    pub(crate) fn outlived_window(&self) -> bool {
+        let state = self.shared.lock();
+        state.queue.is_empty() && state.identity.outlived_window()
     }
 
     /// Queues a copy of a batch, and returns a receipt for its position. It waits only while the buffer is full.
@@ -143,7 +155,6 @@ impl Writer {
         let batch = batch.into();
         let (shared, size) = (&self.shared, batch.checked_size()?);
         let router = &shared.target.router;
-        self.task.handle.get_or_init(|| AbortOnDropHandle::new(router.runtime.spawn(stream::run(shared.clone()))));
         tokio::task::coop::consume_budget().await; // A loop of sends must let the connection run.
         let has_room = |queue: &Queue| queue.memory() < shared.options.buffer_bytes;
         let try_push = || {
@@ -159,6 +170,9 @@ impl Writer {
             }
             let receipt = state.queue.push(&batch, size);
             state.wake_sender();
+            state
+                .running
+                .get_or_insert_with(|| AbortOnDropHandle::new(router.runtime.spawn(stream::run(shared.clone()))));
             Some(Ok(receipt))
         };
         if let Some(pushed) = try_push() {
@@ -219,6 +233,7 @@ impl Drop for Task {
             let dropped = Error::unknown("the writer was dropped");
             state.queue.fail_all(&dropped, &dropped);
             state.end_attempt();
+            state.running = None;
         }
     }
 }

@@ -38,7 +38,7 @@ async def retrying(
     router: Router, attempt: Callable[[Connection], Awaitable[Response]], owed_after: float, *, changes: bool
 ) -> Response:
     """Makes attempts at the active node, one at a time, until one has a final answer."""
-    nodes, retry = router.nodes, Retrier(router)
+    nodes, retry = router.nodes, Retrier(router, router.nodes.budget)
     unanswered = False  # whether an attempt may have made the change
     while True:
         connection, sent = await router.acquire(), False

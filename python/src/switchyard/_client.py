@@ -12,11 +12,13 @@ from typing import NamedTuple, Self, TypeVar
 import grpc
 
 from switchyard import errors
+from switchyard._budget import RetryBudget
 from switchyard._call import Request, Response, call, retrying
 from switchyard._closed import ClosedWriters
 from switchyard._connection import Connection
 from switchyard._credentials import Credentials, StrPath
 from switchyard._failures import unknown_outcome
+from switchyard._handles import Handles
 from switchyard._iterators import Chunks, Entries
 from switchyard._nodes import Nodes
 from switchyard._read import Chunk, Entry, Reader
@@ -71,12 +73,13 @@ class Client:
         if not in_order:
             random.SystemRandom().shuffle(endpoints)
         self._router = Router(Nodes(endpoints, Credentials(ca, access_token, access_token_file, only_grpc), timeout))
-        self._logs: dict[str, Log] = {}
+        self._logs: Handles[Log] = Handles()
+        self._terms = Terms()
         self._open_writers: set[Sender] = set()
 
     def log(self, name: str) -> "Log":
         """The handle on a log, the same one each time. It does not check that the log exists."""
-        return self._logs.get(name) or self._logs.setdefault(name, Log(self._router, self._open_writers, name))
+        return self._logs.get(name, lambda: Log(self, name))
 
     async def create_log(self, name: str, layout: admin_pb2.Layout | None = None, *, confirmed: bool = False) -> "Log":
         """Creates a log, and returns it once it takes appends. Raises `LogExists` if another call made it.
@@ -131,11 +134,16 @@ class Term(NamedTuple):
 class Log:
     """A handle on one log. Positions are dense from 0, and the tail is the first unwritten position."""
 
-    def __init__(self, router: Router, open_writers: set[Sender], name: str) -> None:
-        self._router, self._open_writers, self.name = router, open_writers, name
-        self._closed_writers = ClosedWriters(router.nodes)
-        self._terms = Terms()
+    def __init__(self, client: Client, name: str) -> None:
+        self._router, self._open_writers, self.name = client._router, client._open_writers, name
+        self._handles, self._terms = client._logs, client._terms
+        self._closed_writers = ClosedWriters(self._router.nodes)
+        # Each log has its own, so that a log that is stuck costs no other its retries.
+        self._append_budget, self._read_budget = RetryBudget(), RetryBudget()
         self._shared = self.writer(independent=True)
+
+    def _may_go(self) -> bool:
+        return self._shared._sender.may_go
 
     def writer(
         self,
@@ -167,6 +175,7 @@ class Log:
             self._open_writers,
             self._closed_writers,
             self._terms,
+            self._append_budget,
             self.name,
             name=name,
             sequence=sequence,
@@ -185,6 +194,7 @@ class Log:
         generation: int | None = None,
     ) -> int:
         """`Writer.append` on an independent writer that all callers share, so concurrent appends travel together."""
+        self._handles.keep(self)
         return await self._shared.append(
             *entries, tags=tags, expect_tail=expect_tail, fence=fence, generation=generation
         )
@@ -199,13 +209,13 @@ class Log:
         bounds = await self.bounds()
         async with self.writer() as writer:
             writer._sender.identity.log_id = bounds.log_id  # The fence means nothing in a later log of the name.
-            fence = max(bounds.fence, self._terms.least_fence(bounds.log_id, bounds.generation))
+            fence = max(bounds.fence, self._terms.least_fence(self.name, bounds.log_id, bounds.generation))
             position = await writer.append(announcement, fence=fence, generation=bounds.generation)
             # A fence lets its equals through, so adding one could make two leaders. No two calls get this sum, since a
             # later announcement has a higher position and no lower fence.
             fence += position + 1
             start = await writer.append(fence=fence, generation=bounds.generation)
-            self._terms.won(bounds.log_id, bounds.generation, fence)
+            self._terms.won(self.name, bounds.log_id, bounds.generation, fence)
             return Term(fence, bounds.generation, start)
 
     def read(
@@ -271,6 +281,7 @@ class Log:
         """
         reader = Reader(
             self._router,
+            self._read_budget,
             self.name,
             start,
             stop,

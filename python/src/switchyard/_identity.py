@@ -33,10 +33,11 @@ class Identity:
         # The log remembers the writer for at least the window after its last use, which is by time.monotonic.
         self._window = self._last_use = 0.0
         self._wall_clock_offset = 0.0
+        self._renewed_at = 0  # the first sequence number of the epoch
         self.checked = 0.0  # when the writer last sent something whose answer showed that the log knew it
 
     def least_fence(self, generation: int) -> int:
-        return self._terms.least_fence(self.log_id, generation)
+        return self._terms.least_fence(self.log, self.log_id, generation)
 
     def used(self, when: float) -> None:
         self._last_use, self._wall_clock_offset = max(self._last_use, when), time.time() - time.monotonic()
@@ -57,6 +58,11 @@ class Identity:
         return self._window != 0 and self._epoch is None and self.idle > self._window / 2
 
     @property
+    def outlived_window(self) -> bool:
+        """Whether the log need no longer keep the writer's name."""
+        return self.writer is None or self.idle > self._window
+
+    @property
     def idle(self) -> float:
         """The seconds since the writer's last use."""
         # The monotonic clock stands still while a machine is suspended, and the wall clock does not.
@@ -70,6 +76,15 @@ class Identity:
         """
         return not self.named and time.monotonic() - max(self._last_use, self.checked) > _LEAST_LOSS_OUTAGE
 
+    def needs_new_name(self, error: errors.Error | None) -> bool:
+        """Whether the only attempt at the oldest batch has failed for the name's sake alone.
+
+        Besides expiry, a restore may have set a name's count back while its writer was idle.
+        """
+        expired = isinstance(error, errors.Expired) and error.attempt_did_not_land
+        set_back = isinstance(error, errors.OutOfSequence) and 0 < self._renewed_at == self._queue.sequence
+        return (expired or set_back) and self._queue.oldest.attempts == 1 and not self.named
+
     async def ensure(self) -> None:
         """Gives the writer an identity if it has none, or if the log may have forgotten it.
 
@@ -78,9 +93,12 @@ class Identity:
         """
         queue = self._queue
         if self.writer is not None and queue.unresolved:
+            if not self.binds:  # The cluster may have been upgraded. If this check fails, so will the stream.
+                with contextlib.suppress(errors.Error):
+                    self.binds = (await self._bounds()).binds_streams
             return
         began, queued = time.monotonic(), len(queue.due)
-        bounds = await call(self._router, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.log))
+        bounds = await self._bounds()
         if not queue:  # The writer has been closed.
             return
         # A pipeline never goes on in a copy of its log, where a deposed leader's fence would count anew.
@@ -89,7 +107,9 @@ class Identity:
             raise from_message(log_pb2.Error(code=log_pb2.Error.EXPIRED, message=message, value=1))
         if self.log_id not in (0, bounds.log_id) and not queue.independent:
             raise errors.NoSuchLog(f"log {self.log!r} has been deleted, and another has its name")
-        if self.writer is not None and self.log_id == bounds.log_id and not self.stale:
+        self.binds = bounds.binds_streams
+        former = self.writer if self.log_id == bounds.log_id else None
+        if former is not None and not self.stale:
             return
         # An earlier run of the program may have used the next token. An epoch would then be the writer's false word
         # that the token is new, and a log that has forgotten the name would take it again.
@@ -107,15 +127,21 @@ class Identity:
             # say that it has not landed.
             if self._epoch is None and not 0 < queue.replay_end <= queue.sequence:
                 writer.ClearField("epoch")
-        else:
+        elif former is None:
             queue.restart()
+        else:  # A writer that only needs a new epoch keeps its name, and so its one place in the log's table.
+            writer.name = former.name
+        if not self.named:
             queue.covered = queued
         if queue.generation is None and not queue.independent:
             queue.generation = bounds.generation
-        self.writer, self.log_id, self.binds = writer, bounds.log_id, bounds.binds_streams
         self.takes_tags = bounds.takes_tags
+        self.writer, self.log_id, self._renewed_at = writer, bounds.log_id, queue.sequence
         self._window, self._last_use = bounds.dedup_window_ms / 1000, 0
         self.used(began)
+
+    async def _bounds(self) -> log_pb2.TailResponse:
+        return await call(self._router, lambda node: node.log.Tail, log_pb2.TailRequest(log=self.log))
 
     async def _next_sequence(self, writer: log_pb2.Writer) -> int:
         """Asks the log how many tokens a named writer has used, by sending one that is out of sequence."""

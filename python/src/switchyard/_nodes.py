@@ -1,7 +1,6 @@
 """What a client knows of the cluster. A router chooses among the nodes."""
 
 import asyncio
-import collections
 import contextlib
 import math
 import random
@@ -28,8 +27,7 @@ class Nodes:
         self.endpoints = list(endpoints)  # in the client's own order
         self.spread = 0.0  # as the cluster last gave it in a WatchNodeResponse
         self.closed = False
-        # Each log's reads and appends have their own, so that a log that is stuck costs no other its retries.
-        self.budgets: dict[str, RetryBudget] = collections.defaultdict(RetryBudget)
+        self.budget = RetryBudget()  # for the calls that are neither appends nor reads
         self.tasks: set[asyncio.Task[None]] = set()  # Each ends when its connection is closed.
         self.gone: set[str] = set()  # those that the cluster last said were down or retired
         self._named = False  # whether the cluster knows its nodes by the client's endpoints

@@ -7,6 +7,7 @@ from collections.abc import AsyncGenerator
 from typing import NamedTuple
 
 from switchyard import errors
+from switchyard._budget import RetryBudget
 from switchyard._call import call
 from switchyard._connection import Connection, result, running
 from switchyard._failures import RETRYABLE, GaveUp, Stalled, timed_out, too_old_for_tags
@@ -71,6 +72,7 @@ class Reader:
     def __init__(
         self,
         router: Router,
+        budget: RetryBudget,
         log: str,
         start: int | None,
         stop: int | None,
@@ -94,7 +96,7 @@ class Reader:
         self._next = start  # None until an entry has shown where the trim point is
         self._log_id = 0  # until the first response
         self._after = after_segment  # the segment of the entry before the next, if it is known
-        self._retry = Retrier(router, f"read {log}")
+        self._retry = Retrier(router, budget)
         self._tail = 0  # the highest that a check has shown
         self._progress = 0.0  # when the client's timeout last began to run
         self._read_only_since: float | None = None

@@ -3,7 +3,7 @@
 import asyncio
 
 from switchyard import errors
-from switchyard._budget import CREDITS_PER_CALL, CREDITS_PER_RETRY
+from switchyard._budget import CREDITS_PER_CALL, CREDITS_PER_RETRY, RetryBudget
 from switchyard._connection import Connection
 from switchyard._failures import Stalled, timed_out
 from switchyard._router import Router
@@ -15,8 +15,8 @@ _LONGEST_BACKOFF = 8
 class Retrier:
     """Follows the failures of one call since it last made progress."""
 
-    def __init__(self, router: Router, kind: str = "") -> None:
-        self._router, self._nodes, self._budget = router, router.nodes, router.nodes.budgets[kind]
+    def __init__(self, router: Router, budget: RetryBudget) -> None:
+        self._router, self._nodes, self._budget = router, router.nodes, budget
         self.patience = Patience()
         self._paid = False  # whether the last attempt took a credit
         self.failures = self._refusals = self.timeouts = 0

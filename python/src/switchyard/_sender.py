@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Callable, Iterator
 
 from switchyard import errors
+from switchyard._budget import RetryBudget
 from switchyard._closed import ClosedWriters
 from switchyard._failures import RETRYABLE, unknown_outcome
 from switchyard._identity import Identity
@@ -24,6 +25,7 @@ class Sender:
         open_writers: set["Sender"],
         closed_writers: ClosedWriters,
         terms: Terms,
+        budget: RetryBudget,
         log: str,
         *,
         name: str | None,
@@ -33,7 +35,7 @@ class Sender:
         buffer_bytes: int,
     ) -> None:
         self._router, self.nodes, self._open_writers = router, router.nodes, open_writers
-        self._closed_writers, self._name = closed_writers, name
+        self._closed_writers, self._budget, self._name = closed_writers, budget, name
         self._limit = max(buffer_bytes, 1)
         self.queue = Queue(named=name is not None, independent=independent, sequence=sequence)
         self.identity = Identity(router, self.queue, terms, log, name, epoch)
@@ -65,6 +67,11 @@ class Sender:
             self._task = asyncio.create_task(self._run())
             self._open_writers.add(self)
 
+    @property
+    def may_go(self) -> bool:
+        """Whether the writer is at rest, and its log is free to forget it. Any thread may ask."""
+        return self._task is None and self.identity.outlived_window
+
     async def drain(self) -> None:
         """Waits until every batch sent so far has its answer."""
         target = self.queue.pushed
@@ -91,13 +98,15 @@ class Sender:
                 await asyncio.wait([self._changes.next()])
 
     async def _run(self) -> None:
-        """Runs one stream after another."""
-        retry, epochs = Retrier(self._router, f"append {self.identity.log}"), 0
-        await self._closed_writers.await_predecessor(self._name)
+        """Runs one stream after another, until one ends with nothing left to send. The next push starts it again."""
+        retry, epochs, answered = Retrier(self._router, self._budget), 0, self.queue.popped
+        if answered == 0:
+            await self._closed_writers.await_predecessor(self._name)
         while not self._closed:
-            while not self.queue:
-                epochs = 0
-                await asyncio.wait([self._changes.next()])
+            if not self.queue:
+                self._task = None
+                self._open_writers.discard(self)
+                return
             try:
                 with self._calling(self.identity):
                     await self.identity.ensure()
@@ -107,6 +116,7 @@ class Sender:
                 pass
             except Spent:
                 self.identity.writer = None
+                epochs, answered = epochs if self.queue.popped == answered else 0, self.queue.popped
                 await asyncio.sleep(backoff(epochs))
                 epochs += 1
             except Exception as failure:  # Whatever it is, the callers must hear of it, and the writer must go on.

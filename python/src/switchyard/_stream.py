@@ -182,12 +182,7 @@ class Stream:
                     raise Spent
                 identity.checked, self._asked = self._asked - (_ANSWER_AGE if error is None else 0), None
                 return
-            if (
-                isinstance(error, errors.Expired)
-                and error.attempt_did_not_land
-                and queue.oldest.attempts == 1
-                and not identity.named
-            ):
+            if identity.needs_new_name(error):
                 raise Spent  # This batch never landed, so none behind it did: all can take new tokens.
             batch = queue.pop()
             if isinstance(error, errors.Expired) and batch.attempts > 1:

@@ -11,13 +11,13 @@ NO_GENERATION = (1 << 64) - 1  # No log reaches it.
 
 class Terms:
     def __init__(self) -> None:
-        self._highest: dict[int, tuple[int, int]] = {}  # a fence and its log's ID, by generation
+        self._highest: dict[tuple[str, int], tuple[int, int]] = {}  # a fence and its log's ID, by name and generation
 
-    def won(self, log_id: int, generation: int, fence: int) -> None:
-        if fence > self._highest.get(generation, (0, 0))[0]:
-            self._highest[generation] = fence, log_id
+    def won(self, log: str, log_id: int, generation: int, fence: int) -> None:
+        if fence > self._highest.get((log, generation), (0, 0))[0]:
+            self._highest[log, generation] = fence, log_id
 
-    def least_fence(self, log_id: int, generation: int) -> int:
+    def least_fence(self, log: str, log_id: int, generation: int) -> int:
         """The lowest fence that cannot be that of a term in another log. It is zero if there was no such term."""
-        fence, won_in = self._highest.get(generation, (0, log_id))
+        fence, won_in = self._highest.get((log, generation), (0, log_id))
         return 0 if won_in == log_id else fence + 1

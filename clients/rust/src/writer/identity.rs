@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use tokio::time::Instant;
 
-use super::Shared;
+use super::{Shared, State};
 use crate::{
     Error, Result,
     api::{self, error::Code},
@@ -26,6 +26,8 @@ pub(super) struct Identity {
     pub binds: bool,
     /// Whether they keep tags.
     pub takes_tags: bool,
+    /// The first sequence number of the epoch, if the writer has kept a name of its own making.
+    pub kept_name_at: Option<u64>,
     /// Half of the time for which the log remembers an idle writer, unless the epoch cannot be renewed.
     renew_after: Option<Duration>,
     /// It is kept by both clocks, since the monotonic one stands still while a machine is suspended.
@@ -46,6 +48,11 @@ impl Identity {
     /// first, while nothing is unresolved. A wrong clock here can cause that error again, but never a wrong answer.
     pub fn aged(&self) -> bool {
         self.renew_after.zip(self.idle()).is_some_and(|(limit, idle)| idle > limit)
+    }
+
+    /// Whether the log need no longer keep the writer's name.
+    pub fn outlived_window(&self) -> bool {
+        self.writer.is_none() || self.renew_after.zip(self.idle()).is_none_or(|(half, idle)| idle > 2 * half)
     }
 
     /// The time since the writer's last use.
@@ -74,15 +81,15 @@ impl Shared {
     /// Returns the writer's identity, which is new if it had none or if the log may have forgotten it.
     pub(super) async fn identify(&self) -> Result<api::Writer> {
         let (options, log, began) = (&self.options, &self.target.name, Instant::now());
-        let (log_id, queued, sequence, mut replay_end) = {
-            let state = self.lock();
-            if let Some(writer) = &state.identity.writer
-                && (state.queue.unresolved() || !state.identity.aged())
-            {
-                return Ok(writer.clone());
-            }
-            (state.identity.log_id, state.queue.len(), state.queue.sequence, state.queue.replay_end)
+        let (former, fresh, log_id, queued, sequence, mut replay_end) = {
+            let State { queue, identity, .. } = &*self.lock();
+            let fresh = queue.unresolved() || !identity.aged();
+            (identity.writer.clone(), fresh, identity.log_id, queue.len(), queue.sequence, queue.replay_end)
         };
+        if let Some(writer) = former.as_ref().filter(|_| fresh) {
+            self.ask_whether_nodes_bind().await;
+            return Ok(writer.clone());
+        }
         if options.name.as_ref().map_or(options.epoch.is_some(), |name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
             return Err(Error::invalid(format!("the writer needs a name of 1 to {MAX_NAME_BYTES} bytes")));
         }
@@ -96,6 +103,9 @@ impl Shared {
             return Err(Error::new(Code::NoSuchLog, format!("log {log:?} has been deleted, and another has its name")));
         }
         let mut writer = api::Writer { epoch: Some(bounds.epoch), log_id: bounds.log_id, ..Default::default() };
+        // A writer that only needs a new epoch keeps its name, and so its one place in the log's table.
+        let kept = former.filter(|_| options.name.is_none() && log_id == bounds.log_id);
+        let kept_name_at = kept.as_ref().map(|_| sequence);
         if let Some(name) = &options.name {
             // An earlier run of the program may have used the next token. An epoch would then be the writer's false
             // word that the token is new, and a log that has forgotten the name would take it again.
@@ -110,12 +120,14 @@ impl Shared {
                 writer.epoch = options.epoch;
             }
         } else {
-            writer.name = format!("random/{:x}-{:x}", unique_id(), unique_id());
+            writer.name = kept.map_or_else(|| format!("random/{:x}-{:x}", unique_id(), unique_id()), |kept| kept.name);
         }
 
         let state = &mut *self.lock();
         if options.name.is_none() {
-            state.queue.restart();
+            if kept_name_at.is_none() {
+                state.queue.restart();
+            }
             state.queue.covered = queued;
         }
         if state.queue.generation.is_none() && !options.independent {
@@ -129,11 +141,20 @@ impl Shared {
             log_id: bounds.log_id,
             binds: bounds.binds_streams,
             takes_tags: bounds.takes_tags,
+            kept_name_at,
             renew_after,
             ..Default::default()
         };
         state.identity.used(began);
         Ok(writer)
+    }
+
+    /// A busy writer makes no other tail check, and would never learn of an upgrade. If this fails, so will the stream.
+    async fn ask_whether_nodes_bind(&self) {
+        if !self.lock().identity.binds {
+            let bounds = self.target.router.bounds(&self.target.name).await;
+            self.lock().identity.binds = bounds.is_ok_and(|bounds| bounds.binds_streams);
+        }
     }
 
     /// Uses the tokens of batches that have expired without landing, since the log takes only the next number.

@@ -71,8 +71,11 @@ pub(super) async fn run(shared: Arc<Shared>) {
     let (mut shortcut, mut identities, mut answered) = (Shortcut::default(), 0, 0);
     loop {
         if timeout(MAX_IDLE, shared.has_work()).await.is_err() {
-            shortcut = Shortcut::default(); // An idle writer keeps no connection.
-            shared.has_work().await;
+            let mut state = shared.lock();
+            if state.queue.is_empty() {
+                state.running = None; // An idle writer keeps no task and no connection.
+                return;
+            }
         }
         match attempt(&shared, &mut retry, &mut shortcut).await {
             Ok(End::Restart) => {}
@@ -201,11 +204,12 @@ impl Stream for Requests {
 
     fn poll_next(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let this = self.get_mut();
-        let State { queue, identity, attempt } = &mut *this.shared.lock();
+        let State { queue, identity, attempt, .. } = &mut *this.shared.lock();
         if attempt.number != this.attempt || attempt.closing {
             return Poll::Ready(None);
         }
-        let least_fence = |generation| this.shared.target.terms.least_fence(identity.log_id, generation);
+        let target = &this.shared.target;
+        let least_fence = |generation| target.terms.least_fence(&target.name, identity.log_id, generation);
         // New batches wait for the stream's ID, and name it. A proxy that repeats the stream then lands none by the
         // copy, so a batch that counts as having had one attempt has had no other. Those that may have landed already
         // never count so again, and so they go with the greeting.
@@ -260,7 +264,7 @@ impl State {
 
     /// Gives the oldest batch its answer, if that is final.
     fn settle(&mut self, outcome: api::Outcome, options: &WriterOptions) -> Result<(), End> {
-        let Self { queue, identity, attempt } = self;
+        let Self { queue, identity, attempt, .. } = self;
         let mut outcome = outcome.error.map_or(Ok(outcome.position), |error| Err(Error::from(error)));
         let (failure, named) = (outcome.as_ref().err().map(Error::kind), options.name.is_some());
         if let Err(error) = &outcome
@@ -282,6 +286,10 @@ impl State {
         match (failure, queue.attempts()) {
             // This batch never landed, so none behind it did, and all can take new tokens.
             (Some(ErrorKind::Expired { did_not_land: true }), 1) if !named => return Err(End::Spent),
+            // So can they if a restore has set the name's count back while its writer was idle.
+            (Some(ErrorKind::OutOfSequence { .. }), 1) if identity.kept_name_at == Some(queue.sequence) => {
+                return Err(End::Spent);
+            }
             // The node speaks only for the last attempt.
             (Some(ErrorKind::Expired { .. }), 2..) => outcome = outcome.map_err(|e| Error::new(Code::Expired, e)),
             // An earlier attempt lands if the numbers before it are used first.

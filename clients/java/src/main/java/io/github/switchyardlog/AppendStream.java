@@ -79,7 +79,9 @@ final class AppendStream {
     backlog = sender.backlog;
     identity = sender.identity;
     named = sender.options.name != null;
-    leastFence = generation -> sender.target.terms().leastFence(identity.logId, generation);
+    leastFence =
+        generation ->
+            sender.target.terms().leastFence(sender.target.name(), identity.logId, generation);
     greeting =
         AppendStreamRequest.newBuilder()
             .setLog(sender.target.name())
@@ -231,6 +233,11 @@ final class AppendStream {
       if (expired && !named && error.details().getAttemptDidNotLand()) {
         return End
             .SPENT; // This batch never landed, so none behind it did, and all can take new tokens.
+      }
+      // So can they if a restore has set the name's count back while its writer was idle.
+      if (error instanceof SwitchyardException.OutOfSequence
+          && identity.keptNameAt == backlog.sequence) {
+        return End.SPENT;
       }
     } else if (expired) {
       error =

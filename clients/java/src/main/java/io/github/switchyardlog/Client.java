@@ -12,9 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.TrustManager;
 
 /**
@@ -25,7 +23,8 @@ import javax.net.ssl.TrustManager;
  */
 public final class Client implements AutoCloseable {
   private final Calls calls;
-  private final Map<String, Log> logs = new ConcurrentHashMap<>();
+  private final Handles handles = new Handles();
+  private final Terms terms = new Terms();
 
   private Client(Calls calls) {
     this.calls = calls;
@@ -48,7 +47,8 @@ public final class Client implements AutoCloseable {
    * {@return the handle on a log, the same one each time} It does not check that the log exists.
    */
   public Log log(String name) {
-    return logs.computeIfAbsent(name, key -> new Log(new Target(calls, name), 0));
+    return handles.get(
+        Objects.requireNonNull(name), 0, () -> new Log(handles, new Target(calls, name, terms), 0));
   }
 
   /**

@@ -36,6 +36,12 @@ final class Identity {
   /** When the writer last sent something whose answer showed that the log knew it. */
   long checked;
 
+  /**
+   * The first sequence number of the epoch if the writer has kept a name of its own making, or else
+   * -1.
+   */
+  long keptNameAt = -1;
+
   private final Sender sender;
   private final Calls calls;
   private final String log;
@@ -94,6 +100,11 @@ final class Identity {
     return renewAfter > 0 && idle() > renewAfter;
   }
 
+  /** Whether the log need no longer keep the writer's name. The lock must be held. */
+  boolean hasOutlivedWindow() {
+    return idle() > 2 * renewAfter;
+  }
+
   /**
    * Whether a loss may have been accepted since the log last knew the writer, which should then ask
    * first.
@@ -109,7 +120,13 @@ final class Identity {
   CompletableFuture<?> establish(Scope scope) {
     Backlog backlog = sender.backlog;
     if (writer != null && (backlog.isUnresolved() || !isAged())) {
-      return CompletableFuture.completedFuture(null);
+      // A busy writer makes no other tail check, and would never learn of an upgrade. If this one
+      // fails, so will the stream.
+      return binds
+          ? CompletableFuture.completedFuture(null)
+          : calls
+              .tail(scope, log)
+              .handle((bounds, failure) -> binds = failure == null && bounds.getBindsStreams());
     }
     long began = now();
     int queued = backlog.size();
@@ -127,14 +144,16 @@ final class Identity {
                       .setLogId(bounds.getLogId())
                       .setEpoch(bounds.getEpoch());
               if (options.name == null) {
-                next.setName(
-                    "random/"
-                        + Long.toHexString(Calls.uniqueId())
-                        + "-"
-                        + Long.toHexString(Calls.uniqueId()));
+                // A writer that only needs a new epoch keeps its name, and so its one place in the
+                // log's table.
+                boolean keeps = writer != null && logId == bounds.getLogId();
+                next.setName(keeps ? writer.getName() : randomName());
                 sender.locked(
                     () -> {
-                      backlog.restart();
+                      if (!keeps) {
+                        backlog.restart();
+                      }
+                      keptNameAt = keeps ? sequence : -1;
                       backlog.covered = queued;
                       adopt(next.build(), bounds, began);
                     });
@@ -169,6 +188,13 @@ final class Identity {
                                         }));
                       });
             });
+  }
+
+  private static String randomName() {
+    return "random/"
+        + Long.toHexString(Calls.uniqueId())
+        + "-"
+        + Long.toHexString(Calls.uniqueId());
   }
 
   private void keepToGivenEpoch(io.github.switchyardlog.v1.Writer.Builder next) {

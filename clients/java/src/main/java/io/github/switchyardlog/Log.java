@@ -36,13 +36,33 @@ public final class Log {
   /** The only log that the handle is for, or zero. */
   private final long id;
 
+  private final Handles handles;
+  private final Sender sharedSender;
   private final Writer shared;
 
-  Log(Target target, long id) {
+  /** Whether the client holds the handle, and so the name of its shared writer. */
+  volatile boolean kept;
+
+  Log(Handles handles, Target target, long id) {
+    this.handles = handles;
     this.target = target;
     this.id = id;
     calls = target.calls();
-    shared = writer(WriterOptions.defaults().independent());
+    sharedSender = new Sender(target, id, WriterOptions.defaults().independent());
+    shared = new Writer(sharedSender, sharedSender.answers.pipeline);
+  }
+
+  /** Returns true if the client need no longer hold the handle, until its next append. */
+  boolean release() {
+    kept = !sharedSender.hasOutlivedWindow();
+    return !kept;
+  }
+
+  private Writer shared() {
+    if (!kept) {
+      handles.keep(this);
+    }
+    return shared;
   }
 
   static long natural(long number, String what) {
@@ -63,7 +83,7 @@ public final class Log {
    * with {@link SwitchyardException.NoSuchLog}, even if another log has the name.
    */
   public Log only(long logId) {
-    return new Log(target, logId);
+    return handles.get(name(), logId, () -> new Log(handles, target, logId));
   }
 
   /**
@@ -75,7 +95,7 @@ public final class Log {
    * may still land, whole and at most once.
    */
   public long append(Batch batch) throws InterruptedException {
-    return shared.append(batch);
+    return shared().append(batch);
   }
 
   /** Is {@link #append(Batch)} for one entry. */
@@ -89,7 +109,7 @@ public final class Log {
    * {@link SwitchyardException.Refused}.
    */
   public CompletableFuture<Long> appendAsync(Batch batch) {
-    return shared.appendAsync(batch);
+    return shared().appendAsync(batch);
   }
 
   /** {@return a new pipelined writer} */
@@ -133,7 +153,7 @@ public final class Log {
                           ? bounds.getLogId()
                           : id; // The fence means nothing in a later log of the name.
                   long generation = bounds.getGeneration();
-                  long least = target.terms().leastFence(logId, generation);
+                  long least = target.terms().leastFence(name(), logId, generation);
                   long found =
                       Long.compareUnsigned(bounds.getFence(), least) > 0
                           ? bounds.getFence()
@@ -165,7 +185,7 @@ public final class Log {
                                 .apply(Batch.empty().fence(fence, generation))
                                 .thenApply(
                                     start -> {
-                                      target.terms().won(logId, generation, fence);
+                                      target.terms().won(name(), logId, generation, fence);
                                       return new Term(fence, generation, start);
                                     });
                           });

@@ -115,6 +115,18 @@ final class Sender {
         Code.REFUSED, "the batch was not sent, because the writer's buffer is full" + hint);
   }
 
+  /**
+   * Whether the writer is at rest, and its log need no longer keep its name. Any thread may ask.
+   */
+  boolean hasOutlivedWindow() {
+    lock.lock();
+    try {
+      return backlog.isEmpty() && identity.hasOutlivedWindow();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private boolean isFull() {
     return backlog.memory() + answers.memory() >= options.bufferBytes;
   }

@@ -5,7 +5,7 @@ package io.github.switchyardlog;
  * costs no other its retries.
  */
 record Target(Calls calls, String name, Budget appendBudget, Budget readBudget, Terms terms) {
-  Target(Calls calls, String name) {
-    this(calls, name, new Budget(), new Budget(), new Terms());
+  Target(Calls calls, String name, Terms terms) {
+    this(calls, name, new Budget(), new Budget(), terms);
   }
 }

@@ -17,12 +17,14 @@ final class Terms {
 
   private record Won(long fence, long logId) {}
 
-  /** The term with the highest fence, by generation. */
-  private final Map<Long, Won> highest = new HashMap<>();
+  private record Key(String log, long generation) {}
 
-  void won(long logId, long generation, long fence) {
+  /** The term with the highest fence, by the log's name and the generation. */
+  private final Map<Key, Won> highest = new HashMap<>();
+
+  void won(String log, long logId, long generation, long fence) {
     highest.merge(
-        generation,
+        new Key(log, generation),
         new Won(fence, logId),
         (old, next) -> Long.compareUnsigned(next.fence, old.fence) > 0 ? next : old);
   }
@@ -31,8 +33,8 @@ final class Terms {
    * The lowest fence that cannot be that of a term in another log, or zero if there was no such
    * term.
    */
-  long leastFence(long logId, long generation) {
-    Won won = highest.get(generation);
+  long leastFence(String log, long logId, long generation) {
+    Won won = highest.get(new Key(log, generation));
     return won == null || won.logId == logId ? 0 : won.fence == -1 ? -1 : won.fence + 1;
   }
 }
