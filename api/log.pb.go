@@ -2917,7 +2917,9 @@ func (x *IdentifyResponse) GetSupportedVersion() uint32 {
 }
 
 type GetRevisionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for GetRevisionResponse.lapses.
+	WithLapses    bool `protobuf:"varint,1,opt,name=with_lapses,json=withLapses,proto3" json:"with_lapses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2954,13 @@ func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
 	return file_switchyard_v1_log_proto_rawDescGZIP(), []int{33}
 }
 
+func (x *GetRevisionRequest) GetWithLapses() bool {
+	if x != nil {
+		return x.WithLapses
+	}
+	return false
+}
+
 type GetRevisionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The metadata store's revision. Give it to a change, and to each retry of that, so that an attempt which arrives late does nothing.
@@ -2962,8 +2971,12 @@ type GetRevisionResponse struct {
 	Principal string `protobuf:"bytes,41,opt,name=principal,proto3" json:"principal,omitempty"`
 	// As in IdentifyResponse. It is zero from a node of release 94f429be or before, which would ignore Layout.compress.
 	ClusterVersion uint32 `protobuf:"varint,42,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A digest that changes whenever a log that the caller may see has forgotten all its writers: at an
+	// accepted loss, at a restore, or by being made as a copy. It also changes when such a log is deleted.
+	// A writer that can keep no epoch shows with it that it began afterwards.
+	Lapses        *uint64 `protobuf:"varint,43,opt,name=lapses,proto3,oneof" json:"lapses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRevisionResponse) Reset() {
@@ -3020,6 +3033,13 @@ func (x *GetRevisionResponse) GetPrincipal() string {
 func (x *GetRevisionResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GetRevisionResponse) GetLapses() uint64 {
+	if x != nil && x.Lapses != nil {
+		return *x.Lapses
 	}
 	return 0
 }
@@ -3895,14 +3915,18 @@ const file_switchyard_v1_log_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12'\n" +
 	"\x0fcluster_version\x18\n" +
 	" \x01(\rR\x0eclusterVersion\x12+\n" +
-	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"\x14\n" +
-	"\x12GetRevisionRequest\"\x97\x01\n" +
+	"\x11supported_version\x18\v \x01(\rR\x10supportedVersion\"5\n" +
+	"\x12GetRevisionRequest\x12\x1f\n" +
+	"\vwith_lapses\x18\x01 \x01(\bR\n" +
+	"withLapses\"\xbf\x01\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18( \x01(\tR\tclusterId\x12\x1c\n" +
 	"\tprincipal\x18) \x01(\tR\tprincipal\x12'\n" +
-	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\"K\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\x12\x1b\n" +
+	"\x06lapses\x18+ \x01(\x04H\x00R\x06lapses\x88\x01\x01B\t\n" +
+	"\a_lapses\"K\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\x0e\n" +
@@ -4133,6 +4157,7 @@ func file_switchyard_v1_log_proto_init() {
 	file_switchyard_v1_log_proto_msgTypes[11].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[19].OneofWrappers = []any{}
 	file_switchyard_v1_log_proto_msgTypes[25].OneofWrappers = []any{}
+	file_switchyard_v1_log_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

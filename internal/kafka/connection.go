@@ -132,7 +132,7 @@ func (c *connection) handle(request kmsg.Request) kmsg.Response {
 	case *kmsg.CreateTopicsRequest:
 		return c.createTopics(ctx, r)
 	case *kmsg.InitProducerIDRequest:
-		return initProducer(r)
+		return c.initProducer(ctx, r)
 	case *kmsg.FetchRequest:
 		return c.fetch(ctx, r)
 	case *kmsg.ListOffsetsRequest:

@@ -39,7 +39,6 @@ type batch struct {
 	producer   int64
 	epoch      int16
 	first, end int32
-	time       int64 // its newest record's, by the producer's word
 }
 
 // A scratch is the memory in which one batch is decoded.
@@ -98,7 +97,7 @@ func (s *scratch) decode(raw []byte) (batch, error) {
 		return batch{}, tooLarge(&head)
 	}
 	const wrap = 1<<31 - 1 // Kafka's numbers go on from there to 0.
-	return batch{s.batch, size, head.ProducerID, head.ProducerEpoch, head.FirstSequence, (head.FirstSequence + head.NumRecords) & wrap, head.MaxTimestamp}, nil
+	return batch{s.batch, size, head.ProducerID, head.ProducerEpoch, head.FirstSequence, (head.FirstSequence + head.NumRecords) & wrap}, nil
 }
 
 // tooLarge picks the error. After MESSAGE_TOO_LARGE, Java's producer packs the records again

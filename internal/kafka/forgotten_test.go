@@ -3,6 +3,8 @@ package kafka
 import (
 	"errors"
 	"fmt"
+	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +15,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
+	"github.com/switchyard-log/switchyard/internal/logcopy"
 )
 
 // dated is a producer's batch of one record.
@@ -33,10 +36,16 @@ func (r *rig) forgetWriters(t *testing.T, log *client.Log) {
 			require.NoError(t, err)
 		}
 	}
+	crowd := func(name int) error {
+		_, err := must(numberingOf(ctx, r.Client, log.Name(), 0))(t).put(ctx, fmt.Sprint(name), 0, note("crowd"))
+		return err
+	}
 	n := numbering{cluster: r.Client, log: log.Name()}
-	for i := 0; !must(n.mayHaveForgotten(ctx, "0"))(t); i++ { // Writers go in the order of their last use.
-		if i < 30 {
-			must(n.put(ctx, fmt.Sprint(i), 0, note("crowd")))(t)
+	for i := 0; i == 0 || !must(n.mayHaveForgotten(ctx, "0"))(t); i++ { // Writers go in the order of their last use.
+		if i < 30 { // An epoch that has expired in so short a window is taken again.
+			for err := crowd(i); err != nil; err = crowd(i) {
+				require.ErrorIs(t, err, client.ErrExpired)
+			}
 		} else {
 			tick()
 			time.Sleep(20 * time.Millisecond)
@@ -51,34 +60,45 @@ func (r *rig) forgetWriters(t *testing.T, log *client.Log) {
 func TestAProducerThatWasForgottenForBeingIdle(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, Config{})
-	log, kept, alsoKept := r.create(t, "idle"), r.call(t, 0), r.call(t, 0)
-	earlier, later := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
-	fresh := func() time.Time { return time.Now().Add(2 * time.Minute) } // This is within the margin for longer than a call may take.
-	const retries, postdates, returns, postdatesLate = 1, 2, 3, 4
-	r.call(t, 0).lands("idle", dated(retries, 0, 0, earlier, "a"), 0)
-	r.call(t, 0).lands("idle", dated(retries, 0, 1, earlier, "b"), 1)
-	r.call(t, 0).lands("idle", dated(postdates, 0, 0, later, "c"), 2)
-	kept.lands("idle", dated(returns, 0, 0, earlier, "d"), 3)
+	log, kept := r.create(t, "idle"), r.call(t, 0)
+	earlier, now, later := time.Now().Add(-time.Hour), time.Now(), time.Now().Add(time.Hour) // No answer depends on which.
+	const retries, retriesElsewhere, wentOnElsewhere, stays, reconnects = 1, 2, 3, 4, 5
+	r.call(t, 0).lands("idle", dated(retries, 0, 0, now, "a"), 0)
+	r.call(t, 0).lands("idle", dated(retries, 0, 1, now, "b"), 1)
+	r.call(t, 0).lands("idle", dated(retriesElsewhere, 0, 0, now, "c"), 2)
+	r.call(t, 0).lands("idle", dated(wentOnElsewhere, 0, 0, now, "d"), 3)
+	r.call(t, 1).lands("idle", dated(wentOnElsewhere, 0, 1, now, "e"), 4)
+	kept.lands("idle", dated(stays, 0, 0, earlier, "f"), 5)
+	r.call(t, 0).lands("idle", dated(reconnects, 0, 0, later, "g"), 6)
 	franz := r.franz(t, kgo.DefaultProduceTopic("idle"), kgo.MetadataMinAge(10*time.Millisecond))
-	require.NoError(t, franz.ProduceSync(bounded(t), &kgo.Record{Value: []byte("e"), Timestamp: earlier}).FirstErr())
-	alsoKept.lands("idle", dated(postdatesLate, 0, 0, earlier, "f"), 5)
+	require.NoError(t, franz.ProduceSync(bounded(t), &kgo.Record{Value: []byte("h"), Timestamp: earlier}).FirstErr())
 	r.forgetWriters(t, log)
 
 	// What may be a retry fails, and so does whatever the producer numbers anew.
-	c := r.call(t, 1)
-	c.fails("idle", dated(retries, 0, 0, earlier, "a"), kerr.ProducerFenced)
-	c.fails("idle", dated(retries, 1, 0, earlier, "b"), kerr.ProducerFenced)
-	c.fails("idle", dated(postdates, 0, 0, later, "c"), kerr.ProducerFenced)
+	r.call(t, 0).fails("idle", dated(retries, 0, 1, now, "b"), kerr.ProducerFenced)
+	r.call(t, 0).fails("idle", dated(retries, 1, 0, now, "b"), kerr.ProducerFenced)
+	r.call(t, 1).fails("idle", dated(retriesElsewhere, 0, 0, now, "c"), kerr.ProducerFenced)
+	r.call(t, 0).fails("idle", dated(wentOnElsewhere, 0, 1, now, "e"), kerr.ProducerFenced)
 
-	// A pipeline leaves its mark even if the log has forgotten writers since it began.
-	alsoKept.fails("idle", dated(postdatesLate, 0, 1, later, "ahead"), kerr.ProducerFenced)
+	// A batch that provably comes next lands, under its own number. One that is behind it waits.
+	requireCode(t, nil, kept.answer("idle", dated(stays, 0, 1, earlier, "i")).ErrorCode)
+	c := r.call(t, 0)
+	c.fails("idle", dated(reconnects, 0, 2, later, "k"), kerr.RequestTimedOut)
+	c.lands("idle", dated(reconnects, 0, 1, later, "j"), 9)
+	c.lands("idle", dated(reconnects, 0, 2, later, "k"), 10)
+	r.call(t, 1).lands("idle", dated(reconnects, 0, 2, later, "k"), 10)
+	require.NoError(t, franz.ProduceSync(bounded(t), &kgo.Record{Value: []byte("l"), Timestamp: earlier}).FirstErr())
+	require.Equal(t, strings.Split("abcdefghijkl", ""), entries(t, log))
+}
 
-	// A batch that is provably new lands. librdkafka must be told so at its first attempt.
-	kept.fails("idle", dated(returns, 0, 1, fresh(), "g"), kerr.UnknownProducerID)
-	r.call(t, 1).fails("idle", dated(returns, 0, 1, later, "g"), kerr.UnknownProducerID)
-	kept.lands("idle", dated(returns, 1, 0, later, "g"), 6)
-	require.NoError(t, franz.ProduceSync(bounded(t), &kgo.Record{Value: []byte("h"), Timestamp: fresh()}).FirstErr())
-	require.Equal(t, []string{"a", "b", "c", "d", "e", "f", "g", "h"}, entries(t, log))
+func TestAnAnchorKnowsWhatCameBeforeItAcrossAWrap(t *testing.T) {
+	require.True(t, anchor{1, 3}.follows(batch{first: math.MaxInt32 - 3}))
+	require.False(t, anchor{1, 3}.follows(batch{first: 3}))
+	require.False(t, anchor{1, math.MaxInt32 - 3}.follows(batch{first: 3}))
+}
+
+func (c caller) newProducer() int64 {
+	return ask[*kmsg.InitProducerIDResponse](c, new(kmsg.InitProducerIDRequest)).ProducerID
 }
 
 // startLoss makes the log "lossy", and returns a function that accepts the loss of its end. All its entries are kept.
@@ -132,21 +152,51 @@ func TestAProducerFromBeforeAnAcceptedLossIsNotToldToNumberAnew(t *testing.T) {
 
 	// A new producer is not barred because its first batch has failed and those behind it have come.
 	c = r.call(t, 1)
+	later := c.newProducer()
 	for first := range int32(maxInFlight - 1) {
-		c.fails("lossy", dated(2, 0, 1+first, now, "behind"), kerr.RequestTimedOut)
+		c.fails("lossy", dated(later, 0, 1+first, now, "behind"), kerr.RequestTimedOut)
 	}
-	requireCode(t, nil, c.answer("lossy", dated(2, 0, 0, now, "c")).ErrorCode)
-	requireCode(t, nil, c.answer("lossy", dated(2, 0, 1, now, "behind")).ErrorCode)
+	requireCode(t, nil, c.answer("lossy", dated(later, 0, 0, now, "c")).ErrorCode)
+	requireCode(t, nil, c.answer("lossy", dated(later, 0, 1, now, "behind")).ErrorCode)
 }
 
 func TestAProducersFirstBatchLandsOnceAcrossAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "kafka-first-batch-repeats", "is not less than or equal to") {
-		return
-	}
 	r, lose := startLoss(t)
-	first := dated(1, 0, 0, time.Now(), "a")
+	first := dated(r.call(t, 0).newProducer(), 0, 0, time.Now(), "a")
 	r.call(t, 0).lands("lossy", first, 0)
 	lose()
-	require.LessOrEqual(t, r.call(t, 1).answer("lossy", first).BaseOffset, int64(0))
+	requireCode(t, kerr.ProducerFenced, r.call(t, 1).answer("lossy", first).ErrorCode)
+}
+
+// Since the loss the log keeps no fingerprints, so only the gateway has any trace of the producer.
+func TestAGatewayRemembersAFirstBatchThatTheLogHasForgotten(t *testing.T) {
+	t.Parallel()
+	r, lose := startLoss(t)
+	lose()
+	first := dated(r.call(t, 0).newProducer(), 0, 0, time.Now(), "a")
+	requireCode(t, nil, r.call(t, 0).answer("lossy", first).ErrorCode)
+	r.forgetWriters(t, r.Log("lossy"))
+	requireCode(t, kerr.ProducerFenced, r.call(t, 0).answer("lossy", first).ErrorCode)
+}
+
+func TestAProducersFirstBatchLandsOnceAcrossACopy(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, Config{})
+	r.create(t, "copied")
+	first := dated(r.call(t, 0).newProducer(), 0, 0, time.Now(), "a")
+	r.call(t, 0).lands("copied", first, 0)
+	backup, log := blob.Directory(t.TempDir()), func() *logcopy.Log { return &logcopy.Log{Client: r.Client, Name: "copied"} }
+	run := func(source logcopy.Source, target logcopy.Target) {
+		copier := logcopy.Copier{Source: source, Target: target, Timeout: time.Minute, OnProgress: func(logcopy.Progress) {}, OnWarning: func(error) {}}
+		must(copier.Run(bounded(t)))(t)
+	}
+	run(log(), &logcopy.Backup{Store: backup})
+	require.NoError(t, r.DeleteLog(bounded(t), "copied"))
+	run(&logcopy.Backup{Store: backup}, log())
+
+	c := r.call(t, 1)
+	requireCode(t, kerr.ProducerFenced, c.answer("copied", first).ErrorCode)
+	requireCode(t, nil, c.answer("copied", dated(c.newProducer(), 0, 0, time.Now(), "b")).ErrorCode)
+	require.Equal(t, []string{"a", "b"}, entries(t, r.Log("copied")))
 }

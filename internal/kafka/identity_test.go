@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // fetch waits for a record or an error. It names the topic by its ID if the name is empty.
@@ -73,16 +72,4 @@ func TestTwoRestoresFromTheSameDisksHaveDifferentEpochs(t *testing.T) {
 	}
 	require.NotEqual(t, epochOf("b", "a"), epochOf("c", "a"))
 	require.Less(t, epochOf("a"), min(epochOf("b", "a"), epochOf("c", "a")))
-}
-
-func TestAConsumerWithABareOffsetIsToldOfALaterLog(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "kafka-bare-offset", "Should be empty") {
-		return
-	}
-	r := startRig(t, Config{})
-	must(r.create(t, "again").Append(bounded(t), []byte("old")))(t)
-	require.NotEmpty(t, r.call(t, 0).fetch("again", [16]byte{}, anyEpoch, 0).RecordBatches)
-	r.makeAgain(t, "again")
-	require.Empty(t, r.call(t, 0).fetch("again", [16]byte{}, anyEpoch, 1).RecordBatches)
 }

@@ -1,6 +1,6 @@
 // Package kafka serves logs to Kafka's clients. A topic is a log with one partition, and an
-// offset is a position. The gateway is an ordinary client of the cluster, and keeps nothing that
-// outlives a connection, so a Kafka client may go on at any other gateway.
+// offset is a position. The gateway is an ordinary client of the cluster, and keeps only caches
+// beyond a connection, so a Kafka client may go on at any other gateway.
 //
 // Start with connection.go. producer.go has how a retry lands once, entry.go how a record is
 // stored, and group.go where a group's state is.
@@ -53,6 +53,7 @@ type gateway struct {
 	Config
 	brokers *brokers
 	names   topicNames
+	anchors anchors
 
 	connections, followers, waitingReads, requestBytes, batchBytes *semaphore.Weighted
 	warnings                                                       *rate.Limiter

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"sort"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"google.golang.org/grpc"
@@ -51,7 +50,6 @@ type numbering struct {
 	log      string
 	logID    uint64
 	logEpoch *uint64
-	window   time.Duration // for which the log remembers an idle writer
 	producer int64
 }
 
@@ -60,7 +58,7 @@ func numberingOf(ctx context.Context, cluster *client.Client, log string, produc
 	if err != nil {
 		return numbering{}, err
 	}
-	return numbering{cluster, log, bounds.LogId, &bounds.Epoch, time.Duration(bounds.DedupWindowMs) * time.Millisecond, producer}, nil
+	return numbering{cluster, log, bounds.LogId, &bounds.Epoch, producer}, nil
 }
 
 func (n numbering) batches(epoch int16) string { return fmt.Sprintf("kafka/%d/%d", n.producer, epoch) }

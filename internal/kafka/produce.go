@@ -3,7 +3,6 @@ package kafka
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -14,16 +13,6 @@ import (
 
 // A Produce request's own timeout is kept within these.
 const minProduceTimeout, maxProduceTimeout = time.Second, time.Minute
-
-func initProducer(r *kmsg.InitProducerIDRequest) kmsg.Response {
-	out := r.ResponseKind().(*kmsg.InitProducerIDResponse)
-	if r.TransactionalID != nil {
-		out.ErrorCode = kindOf(errTransactions).Code
-	} else {
-		out.ProducerID, out.ProducerEpoch = rand.Int64(), 0
-	}
-	return out
-}
 
 // An outcome waits for the position of a batch's first record.
 type outcome func(context.Context) (position uint64, err error)
@@ -107,7 +96,7 @@ func (c *connection) send(ctx context.Context, log *client.Log, raw []byte) outc
 		if b.first == 0 {
 			delete(c.strays, log.Name())
 		}
-		if p, err = openProducer(ctx, c.cluster, log, b, c.strays[log.Name()] >= maxInFlight-1); err != nil {
+		if p, err = openProducer(ctx, c.cluster, &c.anchors, log, b, c.strays[log.Name()] >= maxInFlight-1); err != nil {
 			if errors.Is(err, errStray) {
 				c.strays[log.Name()]++
 			}

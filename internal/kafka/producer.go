@@ -28,11 +28,12 @@ type producer struct {
 	failed  atomic.Bool
 
 	numbering numbering
-	ahead     bool // It has left the aheadMark.
+	token     uint64 // of its next batch
+	anchors   *anchors
 }
 
 // openProducer returns the pipeline in which b comes next. See [numbering.place] for oldest.
-func openProducer(ctx context.Context, cluster *client.Client, log *client.Log, b batch, oldest bool) (*producer, error) {
+func openProducer(ctx context.Context, cluster *client.Client, anchors *anchors, log *client.Log, b batch, oldest bool) (*producer, error) {
 	if b.producer < 0 {
 		return &producer{id: b.producer, batches: log.NewWriter(client.BufferBytes(writerBytes))}, nil
 	}
@@ -40,13 +41,13 @@ func openProducer(ctx context.Context, cluster *client.Client, log *client.Log, 
 	if err != nil {
 		return nil, err
 	}
-	token, used, err := n.place(ctx, b, oldest)
+	token, used, err := n.place(ctx, b, anchors.get(anchorKey{n.logID, b.producer, b.epoch}), oldest)
 	if err != nil {
 		return nil, err
 	}
 	only, epoch := client.OnlyLog(n.logID), client.WithEpoch(*n.logEpoch)
 	return &producer{
-		id: b.producer, epoch: b.epoch, next: b.first, replays: used - token, numbering: n,
+		id: b.producer, epoch: b.epoch, next: b.first, replays: used - token, numbering: n, token: token, anchors: anchors,
 		batches: log.NewWriter(client.Named(n.batches(b.epoch), token), only, epoch, client.BufferBytes(writerBytes)),
 		ends:    log.NewWriter(client.Named(n.ends(b.epoch), token), only, epoch, client.Independent()),
 	}, nil
@@ -60,22 +61,21 @@ func (p *producer) expects(b batch) bool {
 func (p *producer) send(ctx context.Context, b batch, release func()) outcome {
 	p.next = b.end
 	if p.ends == nil {
-		return p.start(ctx, p.batches, b.Batch, release)
+		return p.start(ctx, p.batches, b.Batch, func(error) { release() })
 	}
-	if !p.ahead && p.numbering.isAhead(b) {
-		if err := p.numbering.mark(ctx, aheadMark); err != nil {
-			p.failed.Store(true)
-			release()
-			return known(0, err)
+	p.token++
+	next := anchor{p.token, b.end}
+	answered := func(err error) {
+		if release(); err == nil {
+			p.anchors.advance(anchorKey{p.numbering.logID, p.id, p.epoch}, next)
 		}
-		p.ahead = true
 	}
 	noted := p.start(ctx, p.ends, endNote(b.end), nil)
 	if p.replays > 0 {
 		p.replays--
-		return known(p.replay(ctx, b, noted, release))
+		return known(p.replay(ctx, b, noted, answered))
 	}
-	return p.numbering.judgeAtOnce(b, both(p.start(ctx, p.batches, b.Batch, release), noted))
+	return both(p.start(ctx, p.batches, b.Batch, answered), noted)
 }
 
 // both is the outcome of a batch and its note. A log may forget the notes' writer before the batches'. The batch
@@ -94,17 +94,17 @@ func both(landed, noted outcome) outcome {
 
 // replay is for a batch whose token may be in use. It goes a step at a time, so that nothing lands
 // if the producer has sent another batch with this first number, and nothing lands behind such a batch.
-func (p *producer) replay(ctx context.Context, b batch, noted outcome, release func()) (position uint64, err error) {
+func (p *producer) replay(ctx context.Context, b batch, noted outcome, answered func(error)) (position uint64, err error) {
 	if _, err = noted(ctx); err == nil {
-		position, err = p.start(ctx, p.batches, b.Batch, release)(ctx)
+		position, err = p.start(ctx, p.batches, b.Batch, answered)(ctx)
 	} else {
-		release()
+		answered(err)
 	}
 	if err != nil {
 		p.failed.Store(true)
 	}
 	if errors.Is(err, client.ErrExpired) { // Another attempt could end no better.
-		return 0, p.numbering.judgeIdle(ctx, b)
+		return 0, p.numbering.bar(ctx)
 	} else if errors.Is(err, client.ErrTokenReused) {
 		// The errors about sequence numbers would have the producer number the batch anew, though some of its records may have landed in the other.
 		return 0, refuse(kerr.UnknownServerError, "the producer has sent another batch from number %d on", b.first)
@@ -112,8 +112,8 @@ func (p *producer) replay(ctx context.Context, b batch, noted outcome, release f
 	return position, err
 }
 
-// start sends a batch or a note, and calls release, unless that is nil, with the answer.
-func (p *producer) start(ctx context.Context, w *client.Writer, b client.Batch, release func()) outcome {
+// start sends a batch or a note, and calls also, unless that is nil, with the answer.
+func (p *producer) start(ctx context.Context, w *client.Writer, b client.Batch, also func(error)) outcome {
 	var position uint64
 	var failure error
 	answered := make(chan struct{})
@@ -124,9 +124,10 @@ func (p *producer) start(ctx context.Context, w *client.Writer, b client.Batch, 
 		if position, failure = at, err; err != nil {
 			p.failed.Store(true)
 		}
-		if close(answered); release != nil {
-			release()
+		if also != nil {
+			also(err)
 		}
+		close(answered)
 	}
 	if err := w.Send(ctx, b, done); err != nil {
 		done(0, err)

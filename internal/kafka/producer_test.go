@@ -17,7 +17,7 @@ func TestAnIdempotentProducer(t *testing.T) {
 	r := startRig(t, Config{})
 	// open is the pipeline of a gateway that has got as far as a batch.
 	open := func(t *testing.T, log *client.Log, first int32) *producer {
-		p := must(openProducer(bounded(t), r.Client, log, batch{producer: 7, first: first}, false))(t)
+		p := must(openProducer(bounded(t), r.Client, new(anchors), log, batch{producer: 7, first: first}, false))(t)
 		t.Cleanup(func() { p.close(t.Context()) })
 		return p
 	}

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# What check.sh and compare.sh share: three nodes and two gateways on loopback, and the jars.
+# What the scripts here share: three nodes and two gateways on loopback, and the jars.
 # They use ports 7400 to 7429 and 9092 to 9097, and keep their data under TMPDIR.
 cd "$(dirname "${BASH_SOURCE[0]}")/../.." || exit 1
 here=test/kafka jars=$PWD/out/kafka data=$(mktemp -d)

@@ -15,15 +15,19 @@ import (
 )
 
 // GetRevision implements [api.LogServer].
-func (s *Server) GetRevision(ctx context.Context, _ *api.GetRevisionRequest) (*api.GetRevisionResponse, error) {
+func (s *Server) GetRevision(ctx context.Context, req *api.GetRevisionRequest) (*api.GetRevisionResponse, error) {
 	return call(ctx, s, func(t *loop.Task) (*api.GetRevisionResponse, error) {
 		if err := s.loadMirror(t); err != nil {
 			return nil, err
 		}
+		var lapses *uint64
 		revision, err := s.Engine.Store.Revision(t)
+		if err == nil && req.WithLapses {
+			lapses, err = s.lapses(ctx, t)
+		}
 		return &api.GetRevisionResponse{
 			Revision: s.Engine.Store.ForClient(revision), ClusterId: s.Cluster, Principal: auth.From(ctx).Principal(),
-			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()),
+			ClusterVersion: uint32(s.Engine.Store.ClusterVersion()), Lapses: lapses,
 		}, err
 	})
 }

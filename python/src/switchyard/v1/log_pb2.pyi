@@ -1459,12 +1459,17 @@ Global___IdentifyResponse: _TypeAlias = IdentifyResponse  # noqa: Y015
 class GetRevisionRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    WITH_LAPSES_FIELD_NUMBER: _builtins.int
+    with_lapses: _builtins.bool
+    """Asks for GetRevisionResponse.lapses."""
     def __init__(
         self,
+        *,
+        with_lapses: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["with_lapses", b"with_lapses"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1478,6 +1483,7 @@ class GetRevisionResponse(_message.Message):
     CLUSTER_ID_FIELD_NUMBER: _builtins.int
     PRINCIPAL_FIELD_NUMBER: _builtins.int
     CLUSTER_VERSION_FIELD_NUMBER: _builtins.int
+    LAPSES_FIELD_NUMBER: _builtins.int
     revision: _builtins.int
     """The metadata store's revision. Give it to a change, and to each retry of that, so that an attempt which arrives late does nothing."""
     cluster_id: _builtins.str
@@ -1486,6 +1492,11 @@ class GetRevisionResponse(_message.Message):
     """Who the caller is, if the cluster has access control."""
     cluster_version: _builtins.int
     """As in IdentifyResponse. It is zero from a node of release 94f429be or before, which would ignore Layout.compress."""
+    lapses: _builtins.int
+    """A digest that changes whenever a log that the caller may see has forgotten all its writers: at an
+    accepted loss, at a restore, or by being made as a copy. It also changes when such a log is deleted.
+    A writer that can keep no epoch shows with it that it began afterwards.
+    """
     def __init__(
         self,
         *,
@@ -1493,12 +1504,15 @@ class GetRevisionResponse(_message.Message):
         cluster_id: _builtins.str = ...,
         principal: _builtins.str = ...,
         cluster_version: _builtins.int = ...,
+        lapses: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_lapses", b"_lapses", "lapses", b"lapses"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster_id", b"cluster_id", "cluster_version", b"cluster_version", "principal", b"principal", "revision", b"revision"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_lapses", b"_lapses", "cluster_id", b"cluster_id", "cluster_version", b"cluster_version", "lapses", b"lapses", "principal", b"principal", "revision", b"revision"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__lapses: _TypeAlias = _typing.Literal["lapses"]  # noqa: Y015
+    _WhichOneofArgType__lapses: _TypeAlias = _typing.Literal["_lapses", b"_lapses"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__lapses) -> _WhichOneofReturnType__lapses | None: ...
 
 Global___GetRevisionResponse: _TypeAlias = GetRevisionResponse  # noqa: Y015
 
