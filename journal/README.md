@@ -815,6 +815,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [A restore deletes the only intact copy of an archived segment](bugs/restore-deletes-last-intact-copy.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [Clocks that are all wrong for a while trim a whole log](bugs/wrong-clocks-trim-log.md) | Found by a review by a model, a loss | Fixed |
 | [After a half-done upgrade, a limit on age trims young entries](bugs/restarted-stopwatch-runs-ahead.md) | Found by a model testing the operator's tools, a loss | Fixed |
+| [A log that goes on as its restore ends is recorded as deleted](bugs/live-log-recorded-as-deleted.md) | Found by the simulator, an outage | Fixed |
 | [The work on 0.3.0 took cluster version 4 for its own](bugs/version-4-taken-twice.md) | Found by a review by a model, a broken upgrade | Fixed |
 | [`accept-loss` gives up a whole open segment of `striped`](bugs/loss-drops-striped-segment.md) | Found by a review by a model, a loss | Fixed |
 | [One clock that is behind has archived segments deleted at once](bugs/notice-dated-by-wrong-clock.md) | Found by a model testing the core, a broken promise | Fixed |

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -126,6 +127,9 @@ type scenario struct {
 	backedUp []metastore.BackedUpLog
 	// unheard is set while the node's witnesses have not answered.
 	unheard bool
+	// wrapStore, if set, stands between the node and its store, and save takes its manifests.
+	wrapStore func(metastore.KV) metastore.KV
+	save      func([]byte) error
 }
 
 func (s *scenario) Compared([]string) bool { return !s.unheard }
@@ -158,7 +162,7 @@ func tell(t *testing.T, script func(*scenario)) {
 
 // write makes a segment of one batch for each entry, after its checkpoint. The last batch is not known to be committed.
 func (s *scenario) write(d chain.Description, entries int) segment {
-	d.Log, d.Name, d.Layout = max(d.Log, 1), "log", chain.Layout{Protocol: "none", Replicas: 1}
+	d.Log, d.Name, d.Layout = max(d.Log, 1), cmp.Or(d.Name, "log"), chain.Layout{Protocol: "none", Replicas: 1}
 	d.Segment.ID, d.Segment.Sequencer, d.Segment.Origin.Time = s.NewID(), "a", s.Now()
 	d.Segment.Placement = loglet.Placement{Protocol: api.ArchiveProtocol, ID: d.Segment.ID, Location: here}
 	batches := []batch.Batch{batch.Checkpoint(d.Segment.ID, d.Segment.Beginning(), s.Now(), d.Encode(), nil, true)}
@@ -190,10 +194,14 @@ func (s *scenario) restore() {
 	require.NoError(s.t, err)
 	manifest, err := json.Marshal(s.manifest)
 	require.NoError(s.t, err)
+	var store metastore.KV = kv
+	if s.wrapStore != nil {
+		store = s.wrapStore(kv)
+	}
 	s.engine = engine.New(s, engine.Config{
-		Self: metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: kv, Disk: copies,
-		Limits: dedup.DefaultLimits, Manifest: recovery.File{Found: manifest}, Logger: slog.New(slog.DiscardHandler),
 		SaveUnproven: func(name string, _ []byte) (string, error) { return name, nil },
+		Self:         metastore.Node{Name: "a", Disk: 1}, Endpoint: rpctest.New(s.Loop).Join("a"), KV: store, Disk: copies,
+		Limits: dedup.DefaultLimits, Manifest: recovery.File{Found: manifest, Save: s.save}, Logger: slog.New(slog.DiscardHandler),
 		Protocols: func(*engine.Engine) virtuallog.Protocols {
 			return virtuallog.Protocols{api.ArchiveProtocol: &s.archive}
 		},

@@ -293,7 +293,8 @@ func (b *Recorder) lacksCopies(t *loop.Task) bool {
 
 func (b *Recorder) recordLogs(t *loop.Task) {
 	store, old := b.logs.Store, b.manifest.Logs
-	chains := store.Chains()
+	// These must be of one moment. A restore may end while this waits, and a log that had not gone on would then pass for deleted.
+	chains, restoring := store.Chains(), store.Restoring()
 	var (
 		logs     = slices.Grow([]LogRecord(nil), len(chains))
 		recorded = make(map[string]*chain.Chain, len(chains))
@@ -324,7 +325,7 @@ func (b *Recorder) recordLogs(t *loop.Task) {
 		if _, ok := live[record.ID]; ok {
 			continue
 		}
-		if store.Restoring() && !store.Deleted(record.Name) {
+		if restoring && !store.Deleted(record.Name) {
 			if c := recorded[record.Name]; c != nil && c.ID == record.ID {
 				record = withLosses(t, record, c)
 			}
