@@ -131,6 +131,13 @@ func (e *evidence) detachedBackup(l *logEvidence) bool {
 			return true
 		}
 	}
+	// A node may have seen a segment open, and have heard of no commit there. A chain that leads to it is of the same past.
+	for _, record := range records {
+		s, before := l.known.Segment(record.Open.Number), l.known.Segment(record.Open.Number-1)
+		if s != nil && s.ID == record.Open.ID && before != nil && !before.Unplaced() && !before.Empty() {
+			return false
+		}
+	}
 	// The chain may have trimmed all that the nodes know. A segment with one replica may just be on a missing machine.
 	return compareNumbers(furthest, l.known.Segments.At(0)) < 0 && len(last.Nodes()) > 1
 }

@@ -57,3 +57,23 @@ func TestAChainOfSegmentsThatWereGivenUpIsNotDetached(t *testing.T) {
 	record := LogRecord{LostTo: resumed, Open: chain.Link{Number: 8, ID: 1, End: batch.Boundary{Offset: 3, Position: resumed + 1}}}
 	require.False(t, e.detachedBackup(&logEvidence{known: known, records: []LogRecord{record}}))
 }
+
+// The only machine has copies of segment 1. It saw segment 6 open, and heard of no commit there.
+func TestABackupThatLeadsToTheSegmentThatTheDisksLastSawIsNotDetached(t *testing.T) {
+	placement := loglet.Placement{ID: 2, Members: []loglet.Member{{Node: "b"}, {Node: "c"}, {Node: "d"}}}
+	known, err := (*chain.Chain)(nil).Apply("log", 0, &chain.Change{
+		Head: chain.Head{ID: 1, First: 5, Trim: 50, Recovery: new(chain.Recovery)},
+		Segments: []*chain.Segment{
+			{Number: 5, ID: 2, Start: 50, Placement: placement, End: &batch.Boundary{Offset: 3, Position: 52}},
+			{Number: 6, ID: 3, Start: 52, Placement: placement, Restored: &batch.Boundary{Offset: 3, Position: 54}},
+		},
+	})
+	require.NoError(t, err)
+	old := &traces{description: &chain.Description{Segment: chain.Segment{Number: 1, ID: 1}}}
+	old.copies = []foundCopy{{"a", copyReport{Contents: disk.Contents{Stored: []disk.Range{{To: 2}}}, Width: 1}}}
+	e := &evidence{segments: map[uint64]*traces{1: old}}
+	for seen, detached := range map[uint64]bool{3: false, 4: true} {
+		l := &logEvidence{known: known, described: []*traces{old}, records: []LogRecord{{Open: chain.Link{Number: 6, ID: seen}}}}
+		require.Equal(t, detached, e.detachedBackup(l), "with the ID %d", seen)
+	}
+}

@@ -89,7 +89,9 @@ func (w *world) isCurrent(m *machine) bool {
 
 // asks reports whether a restore gets nowhere, and some machine's status has a text.
 func (w *world) asks(t *loop.Task, text string) bool {
-	for began := w.now; w.audit.truth.Inventoried() != nil; t.Sleep(200 * time.Millisecond) {
+	// The question may come up only once every log has been found.
+	refused := func(c *chain.Chain) bool { return strings.Contains(fmt.Sprint(c.Refusal()), text) }
+	for began := w.now; w.audit.truth.Inventoried() != nil || slices.ContainsFunc(w.audit.truth.Chains(), refused); t.Sleep(200 * time.Millisecond) {
 		if w.now-began > excusedLimit {
 			return slices.ContainsFunc(w.machines, func(m *machine) bool {
 				problems, _ := ask(t, m, 10*time.Second, func(t *loop.Task, n *node) ([]string, error) { return n.engine.Problems(t), nil })
