@@ -670,7 +670,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [Entries on machines that come late to a restore stay missing, or are given up](bugs/late-disk-entries-stay-missing.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [Without a majority, the `etcd` protocol takes a slow member for one that has nothing](bugs/slow-etcd-member-proves-loss.md) | Found by a model reading the code, a loss | Fixed |
 | [A disk forgets its oldest move](bugs/disk-forgets-oldest-move.md) | Found by a model reading the code, a possible loss | Fixed |
-| [With a memo, one older disk beside a reboot waits for an operator](bugs/memo-takes-older-for-damaged.md) | Found by the simulator, an outage | **Open** |
+| [With a memo, one older disk beside a reboot waits for an operator](bugs/memo-takes-older-for-damaged.md) | Found by the simulator, an outage | **Partly fixed** |
 | [In three simulated runs, a node with an older disk is taken at its word](bugs/older-disk-passes-unnoticed.md) | Found by the simulator, a mistake in its auditor | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
 | [A log waits for `node vouch` though a majority is up on intact disks](bugs/restart-beside-dead-node.md) | Found by a model testing the core, an outage | **Partly fixed** |
@@ -816,6 +816,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [Clocks that are all wrong for a while trim a whole log](bugs/wrong-clocks-trim-log.md) | Found by a review by a model, a loss | Fixed |
 | [After a half-done upgrade, a limit on age trims young entries](bugs/restarted-stopwatch-runs-ahead.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [A log that goes on as its restore ends is recorded as deleted](bugs/live-log-recorded-as-deleted.md) | Found by the simulator, an outage | Fixed |
+| [A restore asks about a clone, though its backup leads to the segment that the disk last saw](bugs/backup-detached-from-idle-record.md) | Found by the simulator, a needless question | Fixed |
 | [The work on 0.3.0 took cluster version 4 for its own](bugs/version-4-taken-twice.md) | Found by a review by a model, a broken upgrade | Fixed |
 | [`accept-loss` gives up a whole open segment of `striped`](bugs/loss-drops-striped-segment.md) | Found by a review by a model, a loss | Fixed |
 | [One clock that is behind has archived segments deleted at once](bugs/notice-dated-by-wrong-clock.md) | Found by a model testing the core, a broken promise | Fixed |

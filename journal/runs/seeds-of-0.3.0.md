@@ -31,9 +31,9 @@ The 20,000 seeds from 550000000000 on, with their 5,000 busy ones, ran on `7bedf
 
 | Seeds, after 5500000 | What | Outcome |
 |---|---|---|
-| 00626, 01361, 05627, 11711, 14225, 14615, 19499 | A log waits for `node vouch` | Their traces have the marks of [the memo's open bug](../bugs/memo-takes-older-for-damaged.md) |
-| 08210 | A restore asks whether its backup is of another history, while three machines of four are away | Not traced. The simulated operator gives no answer |
-| 10764 | A restored log is disabled, since its deletion had been asked for, and one machine is away | Not traced. The simulated operator neither confirms nor deletes it |
+| 00626, 01361, 05627, 11711, 14225, 14615, 19499 | A log waits for `node vouch` | [The memo's bug](../bugs/memo-takes-older-for-damaged.md). All but 14225 pass with its fix |
+| 08210 | A restore asks whether its backup is of another history, while three machines of four are away | [A needless question, now fixed](../bugs/backup-detached-from-idle-record.md) |
+| 10764 | A restored log is disabled, since its deletion had been asked for, and one machine is away | [Nobody had asked: a bug, now fixed](../bugs/live-log-recorded-as-deleted.md) |
 | 14276 | A seal misses two committed batches | A fault of the model, which is not yet mended: see below |
 
 Seed 550000014276 has `Vouching` off, so its nodes keep no counts, and every disk passes for unrefuted. Real nodes always keep them. Two of five replicas then went back, a third was absent, and the other two had missed the batches.

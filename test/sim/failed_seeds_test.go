@@ -54,7 +54,7 @@ func TestEverySeedThatHasFailed(t *testing.T) {
 				if knownbug.Sometimes(t, "restore-question-flickers", "service resumes:", "the repairers did not repair") {
 					return
 				}
-			case failed.Page == "bugs/memo-takes-older-for-damaged.md":
+			case failed.Seed == 440000015256 || failed.Seed == 440000017293:
 				if knownbug.Sometimes(t, "memo-takes-older-for-damaged", "service resumes:", "the repairers did not repair") {
 					return
 				}

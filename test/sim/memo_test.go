@@ -64,11 +64,6 @@ func TestOneOlderDiskBesideTwoRebootsNeedsNoOperator(t *testing.T) {
 	t.Parallel()
 	for name, memos := range map[string]bool{"without a memo": false, "with a memo": true} {
 		t.Run(name, func(t *testing.T) {
-			if memos {
-				if knownbug.Open(t, "memo-takes-older-for-damaged", "not so that an append has its answer") {
-					return
-				}
-			}
 			tell(t, setting{memos: memos}, func(s *scenario) {
 				s.wait(3 * time.Second)
 				s.write(s.n1)
@@ -87,21 +82,64 @@ func TestOneOlderDiskBesideTwoRebootsNeedsNoOperator(t *testing.T) {
 	}
 }
 
+// loseWriteUnderMemo has n1 restart on a disk that lacks its last write, and n2 reboot. A cut has
+// kept that write from n2 and n3.
+func (s *scenario) loseWriteUnderMemo() {
+	s.wait(3 * time.Second)
+	s.write(s.n1)
+	earlier, mend := s.n1.backUp(), s.drop(messages("quorum.append", s.n1.name, ""))
+	s.start(s.n1)
+	s.wait(10 * time.Millisecond)
+	s.n1.kill()
+	s.n2.cutPower()
+	s.n1.restore(earlier)
+	mend()
+	s.n1.start()
+	s.n2.start()
+}
+
+// That write never committed, but no node can tell this run from the next test's.
+func TestAnOlderDiskThatAloneHadTheLastWriteNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "memo-takes-older-for-damaged", "not so that an append has its answer") {
+		return
+	}
+	tell(t, setting{memos: true}, func(s *scenario) {
+		s.loseWriteUnderMemo()
+		s.soon(10*time.Second, "an append has its answer", s.send(s.n2).answered)
+	})
+}
+
+// n1 and n2 acknowledge an entry that n3 misses, and both disks lose it. Only n1's memo knows.
+func TestAMemoThatIsBeyondEveryCopyHoldsTheLog(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{memos: true}, func(s *scenario) {
+		s.wait(3 * time.Second)
+		s.write(s.n1)
+		first, second, mend := s.n1.backUp(), s.n2.backUp(), s.drop(across(s.n3.name))
+		s.awaitAnswer(s.start(s.n1))
+		s.n1.kill()
+		s.n2.cutPower()
+		s.n1.restore(first)
+		s.n2.restore(second)
+		mend()
+		s.n1.start()
+		s.n2.start()
+		other := s.send(s.n3)
+		s.wait(10 * time.Second)
+		s.expect(!other.answered(), "an append has its answer without the lost entry")
+		s.record.GaveUp(0) // The log waits for good, so nothing can be read back.
+		s.over = true
+	})
+}
+
 // One reboot beside such a disk is enough to stop a log that has no witnesses. The word that the status asks for ends the wait.
 func TestTheAdvisedVouchEndsTheWaitOfAnOlderDiskBesideOneReboot(t *testing.T) {
 	t.Parallel()
 	for name, nodes := range map[string]int{"three nodes": 3, "four nodes": 4} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, setting{nodes: nodes, memos: true}, func(s *scenario) {
-				s.wait(3 * time.Second)
-				s.write(s.n1)
-				earlier := s.n1.backUp()
-				s.awaitAnswer(s.start(s.n1))
-				s.n1.kill()
-				s.n2.cutPower()
-				s.n1.restore(earlier)
-				s.n1.start()
-				s.n2.start()
+				s.loseWriteUnderMemo()
 				defer s.keepVouching(s.machines).Cancel()
 				s.soon(10*time.Second, "an append has its answer", s.send(s.n2).answered)
 			})

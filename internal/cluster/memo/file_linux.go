@@ -15,7 +15,7 @@ import (
 
 const (
 	// keptFiles bounds the memos of one user that no process keeps, such as those of deleted directories.
-	// Each takes a page, and up to 32 bytes for each copy of an open segment that its node has had at once.
+	// Each takes a page, and up to 48 bytes for each copy of an open segment that its node has had at once.
 	keptFiles = 512
 	pageSize  = 4096
 )

@@ -29,7 +29,7 @@ import (
 // A memo is an array of words. The process may be killed between any two stores, so each change is
 // one store, or a sequence in which every prefix is true.
 //
-//	key | run | count | next | version | earlier runs ... | members ... | copy, extent | copy, extent ...
+//	key | run | count | next | version | earlier runs ... | members ... | copy, extent, tail | ...
 const (
 	// keyWord says whose memo this is. Zero makes it void.
 	keyWord = iota
@@ -46,6 +46,7 @@ const (
 	keptRuns    = 64
 	membersWord = runsWord + keptRuns
 	extentsWord = membersWord + Members*memberWords
+	copyWords   = 3
 )
 
 // Space is where a memo's words are.
@@ -77,7 +78,7 @@ func New(space Space) (*Memo, error) {
 
 func (m *Memo) index() {
 	m.slots, m.free = map[uint64]int{}, nil
-	for i := extentsWord; i+1 < len(m.words); i += 2 {
+	for i := extentsWord; i+copyWords <= len(m.words); i += copyWords {
 		if m.words[i+1] == 0 {
 			m.free = append(m.free, i)
 		} else {
@@ -203,9 +204,31 @@ func (m *Memo) NoteExtent(id, end uint64) {
 			i, m.free = m.free[len(m.free)-1], m.free[:len(m.free)-1]
 			m.slots[id] = i
 			m.set(i, id)
+			m.set(i+2, 0)
 		}
 		m.set(i+1, end)
 	})
+}
+
+// NoteTail is called after [Memo.NoteExtent], and before a copy's appends below a tail are acknowledged.
+func (m *Memo) NoteTail(id, tail uint64) {
+	m.with(func() {
+		if i, has := m.slots[id]; has {
+			m.set(i+2, tail)
+		}
+	})
+}
+
+// Tail returns the offset from which an earlier incarnation acknowledged no append to a copy, or
+// zero if that is not known.
+func (m *Memo) Tail(incarnation, id uint64) (tail uint64) {
+	m.with(func() {
+		i, has := m.slots[id]
+		if has && incarnation != 0 && m.words[keyWord] != 0 && slices.Contains(m.words[runsWord+1:membersWord], incarnation) {
+			tail = m.words[i+2]
+		}
+	})
+	return tail
 }
 
 func (m *Memo) grow() error {

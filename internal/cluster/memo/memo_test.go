@@ -107,10 +107,30 @@ func TestAMemoGrowsWithItsCopiesOrIsVoid(t *testing.T) {
 	}
 }
 
+func TestATailSpeaksOnlyForTheRunsThatKeptTheMemo(t *testing.T) {
+	m := open(t, new(Slice))
+	m.Begin(Start{Key: key, Incarnation: 10})
+	m.NoteCount(10, 5)
+	for id := range uint64(2) {
+		m.NoteExtent(id, 100)
+		m.NoteTail(id, 3)
+	}
+	m.NoteExtent(1, 0)
+	m.NoteExtent(2, 100) // It takes the place of copy 1.
+	m.Begin(Start{Key: key, Last: 10, Count: 5, Incarnation: 11})
+	require.Equal(t, []uint64{3, 0, 0}, []uint64{m.Tail(10, 0), m.Tail(10, 1), m.Tail(10, 2)})
+	require.Zero(t, m.Tail(9, 0))
+	require.Zero(t, m.Tail(0, 0))
+
+	m.Begin(Start{Key: key, Last: 9, Count: 5, Incarnation: 12})
+	require.Zero(t, m.Tail(10, 0), "the disk has not reached the memo")
+}
+
 func BenchmarkNoteExtent(b *testing.B) {
 	m, _ := New(new(Slice))
 	m.Begin(Start{Key: key, Incarnation: 1})
 	for end := uint64(1); b.Loop(); end++ {
 		m.NoteExtent(7, end)
+		m.NoteTail(7, end)
 	}
 }

@@ -34,6 +34,7 @@ func (q *Loglet) SealAndTell(t *loop.Task, p loglet.Placement, tell func(tail lo
 	if err != nil {
 		return 0, err
 	}
+	reports = reports.excusing()
 	if final, ok := reports.conclude(p.Members); !ok {
 		return 0, final.explain(p.Members)
 	}

@@ -39,6 +39,8 @@ type report struct {
 	WentBack bool `cbor:",omitempty"`
 	// Complete is set if a replica that is vouched for is known to have what it acknowledged bare too.
 	Complete bool `cbor:",omitempty"`
+	// Acknowledged, if a damaged replica's memo has it, is the offset from which it acknowledged no append.
+	Acknowledged loglet.Offset `cbor:",omitempty"`
 }
 
 // blank reports whether the replica has lost data otherwise than by a rollback. It may have been the only other holder of
@@ -79,6 +81,19 @@ func (reports tally) decide() (floor, tail loglet.Offset, ok bool) {
 	}
 	need := len(reports)/2 + 1
 	return floor, tail, sure >= need || answered == len(reports) && sound >= need && (blank == 0 || unrefuted == 0 || blank+1 < need)
+}
+
+// excusing returns a copy in which a damaged replica is not blank if the tail covers all that it
+// has acknowledged. It then had no part in any commit beyond that tail, so its loss hides nothing.
+func (reports tally) excusing() tally {
+	_, tail, _ := reports.decide()
+	reports = slices.Clone(reports)
+	for i, r := range reports {
+		if r != nil && r.blank() && r.Acknowledged > 0 && r.Acknowledged <= tail {
+			reports[i] = &report{Assurance: Damaged, WentBack: true, Commit: r.Commit, Tail: r.Tail}
+		}
+	}
+	return reports
 }
 
 // conclude is for a tally to which no more reports will come. It returns what they are worth, and whether that suffices.

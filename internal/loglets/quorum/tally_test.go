@@ -109,7 +109,7 @@ func TestDisksThatHaveNotBeenComparedDecideNoTailThoughAllAnswer(t *testing.T) {
 }
 
 func TestWhatAnyReplicaHasCountsTowardsTheTail(t *testing.T) {
-	reports := tally{{Sure, 2, 3, false, false}, {Damaged, 1, 9, false, false}, {Unsure, 5, 6, false, false}, {Sure, 0, 0, false, false}, {Sure, 4, 4, false, false}}
+	reports := tally{{Sure, 2, 3, false, false, 0}, {Damaged, 1, 9, false, false, 0}, {Unsure, 5, 6, false, false, 0}, {Sure, 0, 0, false, false, 0}, {Sure, 4, 4, false, false, 0}}
 	if floor, tail, ok := reports.decide(); floor != 5 || tail != 9 || !ok {
 		t.Errorf("decided %v that the window is %d to %d, want 5 to 9", ok, floor, tail)
 	}
