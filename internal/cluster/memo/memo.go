@@ -29,7 +29,7 @@ import (
 // A memo is an array of words. The process may be killed between any two stores, so each change is
 // one store, or a sequence in which every prefix is true.
 //
-//	key | run | count | next | version | earlier runs ... | members ... | copy, extent, tail | ...
+//	key | run | count | next | version | appended | earlier runs ... | members ... | copy, extent, tail | ...
 const (
 	// keyWord says whose memo this is. Zero makes it void.
 	keyWord = iota
@@ -40,6 +40,8 @@ const (
 	nextWord
 	// versionWord has the last version of the directory's identity that is on the disk.
 	versionWord
+	// appendedWord is set once the latest incarnation has acknowledged an append.
+	appendedWord
 	// From runsWord come the incarnations that have kept the memo, latest first.
 	runsWord
 
@@ -145,10 +147,15 @@ func (m *Memo) Begin(s Start) (r Recalled) {
 				r.Extents[id] = w[i+1]
 			}
 		}
-		for i := membersWord - 1; i > runsWord; i-- {
-			m.set(i, w[i-1])
+		// If there is no room, the latest run goes unless it has acknowledged an append. A node that
+		// keeps failing to start would otherwise push out the run that its open segments name.
+		if w[membersWord-1] == 0 || w[appendedWord] != 0 {
+			for i := membersWord - 1; i > runsWord; i-- {
+				m.set(i, w[i-1])
+			}
 		}
 		m.set(runsWord, s.Incarnation)
+		m.set(appendedWord, 0)
 		m.set(nextWord, s.Incarnation)
 	})
 	return r
@@ -215,6 +222,9 @@ func (m *Memo) NoteTail(id, tail uint64) {
 	m.with(func() {
 		if i, has := m.slots[id]; has {
 			m.set(i+2, tail)
+		}
+		if m.words[appendedWord] == 0 {
+			m.set(appendedWord, 1)
 		}
 	})
 }

@@ -134,3 +134,29 @@ func BenchmarkNoteExtent(b *testing.B) {
 		m.NoteTail(7, end)
 	}
 }
+
+func TestRestartsThatAcknowledgeNothingDoNotUseUpTheMemo(t *testing.T) {
+	for name, counts := range map[string]bool{"on a full disk": false, "in a crash loop": true} {
+		m, start := open(t, new(Slice)), Start{Key: key}
+		run := func(counts, appends bool) []uint64 {
+			start.Incarnation++
+			recalled := m.Begin(start)
+			if counts {
+				start.Last, start.Count = start.Incarnation, 1
+				m.NoteCount(start.Last, start.Count)
+			}
+			if appends {
+				m.NoteExtent(7, start.Incarnation)
+				m.NoteTail(7, start.Incarnation)
+			}
+			return recalled.Runs
+		}
+		for range 2 * keptRuns {
+			run(true, true)
+		}
+		served := start.Incarnation
+		for range 2 * keptRuns {
+			require.Subset(t, run(counts, false), []uint64{served - 1, served}, name)
+		}
+	}
+}
