@@ -57,6 +57,7 @@ type writer struct {
 	log                *Log
 	name               string
 	named, independent bool
+	failsIfRefused     bool
 	epoch              *uint64 // if the caller chose it
 	onlyLog            uint64  // likewise
 	limit              int
@@ -146,6 +147,15 @@ func WithEpoch(epoch uint64) WriterOption {
 // other. No gain in speed was measured. See journal/deduplication.md.
 func Independent() WriterOption {
 	return func(w *Writer) { w.independent = true }
+}
+
+// FailIfRefused makes a node's refusal final, as at a quota: the writer's batches fail with [ErrRefused],
+// or with [ErrUnknown] if they may have landed, and are not sent again.
+//
+// It is off because the caller must then retry and back off. Use it in a proxy whose own callers retry, and may give
+// a batch up while the proxy still holds it. It gains no speed. See journal/bugs/kafka-timeout-repeats-neighbours.md.
+func FailIfRefused() WriterOption {
+	return func(w *Writer) { w.failsIfRefused = true }
 }
 
 // OnlyLog keeps the writer to the log whose ID [Log.Bounds] gave. Once that log is
@@ -410,6 +420,9 @@ func (w *writer) afterStream(s *appendStream, why error) time.Duration {
 		return backoff(s.retry.failures - 1)
 	}
 	e := final(why)
+	if refusal := named(why); w.failsIfRefused && refusal.Code == api.Error_REFUSED {
+		e = refusal
+	}
 	if e == nil {
 		return s.retry.failed(s.conn, why)
 	}

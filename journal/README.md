@@ -858,6 +858,11 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [The Python, Rust and Java clients keep something for every log that they have used](bugs/clients-keep-every-log.md) | A model testing the clients, a leak | Fixed |
 | [A writer that began before an upgrade never binds its streams](bugs/busy-writer-never-binds.md) | A model's review, a wrong answer | Fixed |
 | [A Kafka consumer with a bare offset goes on in another history, or in a later log of the name](bugs/kafka-bare-offset.md) | Found by reading, a wrong answer | Fixed |
+| [After a restore, the Kafka gateway serves records that the log no longer has](bugs/kafka-serves-replaced-records.md) | A model testing the clients, a wrong answer | Fixed |
+| [The Kafka gateway certifies an old offset for a new history](bugs/kafka-commit-enters-next-history.md) | A model testing the clients, a wrong answer | Fixed |
+| [After a switch-over, a Kafka group has no offset, and skips its backlog](bugs/kafka-group-skips-after-switch-over.md) | A model testing the clients, a wrong answer | Fixed |
+| [An idempotent librdkafka producer's records land many times after a long refusal](bugs/kafka-timeout-repeats-neighbours.md) | A model testing the clients, a wrong answer | Fixed |
+| [A Kafka group is dead after the loss of its log's end is accepted](bugs/kafka-group-dies-at-accepted-loss.md) | A model testing the clients, a stall | Fixed |
 | [A Kafka producer that the log has forgotten repeats what it had in flight](bugs/kafka-first-batch-repeats.md) | Found by reading, a wrong answer | Fixed |
 | [A second standby is promoted, and told that nothing is missing](bugs/second-heir.md) | Models testing the operator's tools and reviewing the design, a wrong answer | Fixed |
 | [`log promote` says that it has stopped nothing, when it has](bugs/promotion-denies-its-stop.md) | A model reviewing the design, a wrong answer | Fixed |

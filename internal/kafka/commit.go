@@ -31,7 +31,7 @@ func (c *connection) commit(ctx context.Context, r *kmsg.OffsetCommitRequest) km
 	for _, t := range r.Topics {
 		topic := kmsg.OffsetCommitResponseTopic{Topic: t.Topic}
 		for _, asked := range t.Partitions {
-			o, err := c.describeOffset(ctx, t.Topic, asked)
+			o, err := c.describeOffset(ctx, r.Group, t.Topic, asked)
 			if err == nil {
 				offsets[t.Topic] = o
 			}
@@ -62,7 +62,7 @@ func (c *connection) commit(ctx context.Context, r *kmsg.OffsetCommitRequest) km
 	return out
 }
 
-func (c *connection) describeOffset(ctx context.Context, topic string, asked kmsg.OffsetCommitRequestTopicPartition) (offset, error) {
+func (c *connection) describeOffset(ctx context.Context, group, topic string, asked kmsg.OffsetCommitRequestTopicPartition) (offset, error) {
 	log, bounds, err := c.bounds(ctx, topic, asked.Partition, anyEpoch)
 	if err != nil {
 		return offset{}, err
@@ -76,14 +76,39 @@ func (c *connection) describeOffset(ctx context.Context, topic string, asked kms
 		return o, kerr.OffsetMetadataTooLarge
 	case isOtherEpoch(asked.LeaderEpoch, bounds) && asked.Offset > int64(bounds.TrimPoint):
 		return o, refuse(kerr.FencedLeaderEpoch, "offset %d was read before a restore, or from an earlier log of the name", asked.Offset)
-	case asked.Offset <= int64(bounds.TrimPoint) || asked.Offset > int64(bounds.Tail):
+	case asked.Offset <= int64(bounds.TrimPoint):
 		return o, nil
+	case asked.Offset > int64(bounds.Tail):
+		return o, refuse(kerr.OffsetOutOfRange, "offset %d is beyond the log's end, so it was not read there", asked.Offset)
+	case asked.LeaderEpoch <= 0:
+		if err := c.checkBareOffset(ctx, group, topic, bounds); err != nil {
+			return o, err
+		}
 	}
+	c.histories[topic] = o.Epoch
 	last, err := entryAt(ctx, log.Only(o.LogID), uint64(asked.Offset-1))
 	if o.SegmentID = last.SegmentID; errors.Is(err, client.ErrTrimmed) || errors.Is(err, client.ErrLost) {
 		return o, nil
 	}
 	return o, err
+}
+
+// checkBareOffset is for a commit without a leader epoch. That is of the history in which the consumer
+// last got or committed an offset: on this connection, or else as the group's last commit shows.
+func (c *connection) checkBareOffset(ctx context.Context, group, topic string, bounds *api.TailResponse) error {
+	epoch, known := c.histories[topic]
+	if !known {
+		g, err := c.readGroup(ctx, group)
+		if err != nil {
+			return kerr.ErrorForCode(c.groupCode(group, err))
+		}
+		epoch = g.Offsets[topic].Epoch
+	}
+	if isOtherEpoch(epoch, bounds) {
+		return refuse(kerr.FencedLeaderEpoch, "the offset has no leader epoch, and the log has been restored or made again since the group last had one: "+
+			"commit with the epoch, or restart the consumer")
+	}
+	return nil
 }
 
 // holdTrims moves a group's cursor. A principal without admin may only have cursors that begin with its own name.
@@ -117,6 +142,8 @@ func (c *connection) committed(ctx context.Context, r *kmsg.OffsetFetchRequest) 
 				answered[t.Topic] = true
 				if o, ok := g.Offsets[t.Topic]; ok {
 					c.resume(ctx, t.Topic, o, &p)
+				} else if _, bounds, err := c.bounds(ctx, t.Topic, 0, anyEpoch); err == nil {
+					c.histories[t.Topic] = leaderEpoch(bounds)
 				}
 			}
 			if p.ErrorCode == kerr.RequestTimedOut.Code { // Consumers try again only after an error of the whole group.
@@ -133,12 +160,19 @@ func (c *connection) committed(ctx context.Context, r *kmsg.OffsetFetchRequest) 
 // The answer has the latest epoch in which the offset is known to hold. Until it reads a record, the consumer has no other by which to notice a restore.
 func (c *connection) resume(ctx context.Context, topic string, o offset, p *kmsg.OffsetFetchResponseTopicPartition) {
 	log, bounds, err := c.bounds(ctx, topic, 0, anyEpoch)
-	if errors.Is(err, client.ErrNoSuchLog) || err == nil && bounds.LogId != o.LogID {
-		return
+	if err == nil {
+		c.histories[topic] = leaderEpoch(bounds)
 	}
-	if err == nil && o.SegmentID != 0 {
+	switch other := err == nil && bounds.LogId != o.LogID; {
+	case errors.Is(err, client.ErrNoSuchLog), other && bounds.Copy == nil:
+		return
+	case other && o.SegmentID == 0 && o.Offset > int64(bounds.TrimPoint):
+		err = refuse(kerr.InvalidRecord, "the log is a copy, and nothing shows that offset %d was of its source", o.Offset)
+	case other && o.SegmentID == 0:
 		o.Epoch = leaderEpoch(bounds)
-		for _, failure := range log.Only(o.LogID).Read(ctx, client.From(uint64(o.Offset)), client.AfterSegment(o.SegmentID), client.Limit(1)) {
+	case err == nil && o.SegmentID != 0: // A copy knows the segments of its source.
+		o.Epoch = leaderEpoch(bounds)
+		for _, failure := range log.Only(bounds.LogId).Read(ctx, client.From(uint64(o.Offset)), client.AfterSegment(o.SegmentID), client.Limit(1)) {
 			if !errors.Is(failure, client.ErrTrimmed) && !errors.Is(failure, client.ErrLost) { // The fetch will tell of those.
 				err = failure
 			}

@@ -46,16 +46,23 @@ type connection struct {
 	producers  map[string]*producer // by topic
 	strays     map[string]int       // by topic: how many batches have had errStray since the last that was a producer's first
 	following  map[string]*follower // by topic
+	histories  map[string]int32     // by topic: the leader epoch in which it last got or committed a group's offset
 	fetchable  signal               // a follower has more
 	background sync.WaitGroup       // the followers, and the check of the access token
 }
 
-func (g *gateway) serve(ctx context.Context, socket net.Conn) {
+func (g *gateway) newConnection(ctx context.Context, socket net.Conn) *connection {
 	c := &connection{
 		gateway: g, socket: socket, fetchable: make(signal, 1),
 		logs: map[string]*client.Log{}, producers: map[string]*producer{}, strays: map[string]int{}, following: map[string]*follower{},
+		histories: map[string]int32{},
 	}
 	c.ctx, c.hangUp = context.WithCancelCause(ctx)
+	return c
+}
+
+func (g *gateway) serve(ctx context.Context, socket net.Conn) {
+	c := g.newConnection(ctx, socket)
 	context.AfterFunc(c.ctx, func() { socket.Close() })
 	if g.TLS != nil {
 		c.socket = tls.Server(socket, g.TLS())
@@ -98,6 +105,11 @@ func (c *connection) handleAll() error {
 	}()
 	defer unanswered.Wait()
 	defer close(replies)
+	defer func() {
+		for _, p := range c.producers {
+			p.abandon()
+		}
+	}()
 	for c.ctx.Err() == nil {
 		r, release, err := c.read(idleTimeout, maxProduceBytes)
 		if err != nil {

@@ -19,6 +19,7 @@ const fetchedBytes = 32 << 10
 type fetched struct {
 	encoded []byte
 	end     uint64 // the position after its last record
+	segment uint64 // the ID of that record's segment
 }
 
 // encodeChunk yields a chunk's entries in batches. With appendTime they show the log's time, which a batch has only once.
@@ -30,7 +31,7 @@ func encodeChunk(chunk client.Chunk, appendTime bool) iter.Seq[fetched] {
 			head.Length, head.LastOffsetDelta = int32(len(out)-afterLength), head.NumRecords-1
 			head.AppendTo(out[:0])
 			binary.BigEndian.PutUint32(out[crcAt:], crc32.Checksum(out[attributesAt:], castagnoli))
-			b := fetched{bytes.Clone(out), uint64(head.FirstOffset) + uint64(head.NumRecords)}
+			b := fetched{bytes.Clone(out), uint64(head.FirstOffset) + uint64(head.NumRecords), chunk.SegmentID}
 			out, head.NumRecords = out[:recordsAt], 0
 			return b
 		}

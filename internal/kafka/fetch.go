@@ -94,14 +94,16 @@ func (c *connection) openSource(ctx context.Context, s *source, asked kmsg.Fetch
 	switch {
 	case asked.FetchOffset < int64(bounds.TrimPoint):
 		return kerr.OffsetOutOfRange
+	case f != nil && f.next == from && f.logID == bounds.LogId && f.epoch == s.epoch:
+		s.follower = f
 	case f != nil && f.next == from && f.logID == bounds.LogId:
-		s.follower = f // If it is beyond the tail, the log has forked, and the read is about to say so.
+		s.follower, err = c.follow(log, bounds, from, f.after) // If the consumer is beyond a fork, the read is about to say so.
 	case f != nil && f.next == from && from > 0:
 		return refuse(kerr.InvalidRecord, "offset %d is of a log that has been deleted, and another has its name", from)
 	case from > bounds.Tail:
 		return kerr.OffsetOutOfRange
 	default:
-		s.follower, err = c.follow(log, bounds.LogId, from)
+		s.follower, err = c.follow(log, bounds, from, 0)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/flow/fifo"
 )
@@ -23,8 +24,12 @@ const (
 
 // A follower reads one topic between one connection's fetches.
 type follower struct {
-	logID  uint64
-	next   uint64 // the position that the next fetch should ask for
+	logID uint64
+	// epoch is that in which it began. What it has read ahead may be in no later history.
+	epoch int32
+	// next is the position that the next fetch should ask for, and after is the segment of the entry before that, if known.
+	next, after uint64
+
 	stop   context.CancelFunc
 	filled signal // the connection's
 	room   signal
@@ -46,16 +51,16 @@ func (s signal) raise() {
 }
 
 // follow starts a topic's follower, in place of any that it has.
-func (c *connection) follow(log *client.Log, logID, from uint64) (*follower, error) {
+func (c *connection) follow(log *client.Log, bounds *api.TailResponse, from, after uint64) (*follower, error) {
 	c.unfollow(log.Name())
 	if !c.followers.TryAcquire(1) {
 		return nil, refuse(kerr.PolicyViolation, "this gateway follows %d topics for its consumers already: run more gateways", maxFollowers)
 	}
 	ctx, stop := context.WithCancel(c.ctx)
-	f := &follower{logID: logID, next: from, stop: stop, filled: c.fetchable, room: make(signal, 1)}
+	f := &follower{logID: bounds.LogId, epoch: leaderEpoch(bounds), next: from, after: after, stop: stop, filled: c.fetchable, room: make(signal, 1)}
 	c.following[log.Name()] = f
 	c.background.Go(func() {
-		f.end(f.read(ctx, log.Only(logID), from, c.showsAppendTime(log.Name()), c.waitingReads))
+		f.end(f.read(ctx, log.Only(f.logID), from, after, c.showsAppendTime(log.Name()), c.waitingReads))
 	})
 	return f, nil
 }
@@ -68,7 +73,7 @@ func (c *connection) unfollow(topic string) {
 	}
 }
 
-func (f *follower) read(ctx context.Context, log *client.Log, from uint64, appendTime bool, waiting *semaphore.Weighted) error {
+func (f *follower) read(ctx context.Context, log *client.Log, from, segment uint64, appendTime bool, waiting *semaphore.Weighted) error {
 	keepsRead := func() bool {
 		if f.filled.raise(); !waiting.TryAcquire(1) {
 			return false
@@ -79,14 +84,14 @@ func (f *follower) read(ctx context.Context, log *client.Log, from uint64, appen
 		return f.awaitRoom(ctx)
 	}
 reading:
-	for segment := uint64(0); ctx.Err() == nil && f.awaitRoom(ctx); {
+	for ctx.Err() == nil && f.awaitRoom(ctx) {
 		for chunk, err := range log.ReadChunks(ctx, client.From(from), client.AfterSegment(segment), client.Follow(), client.Borrow()) {
 			if err != nil {
 				return err
 			}
 			for b := range encodeChunk(chunk, appendTime) {
 				f.add(b)
-				if from, segment = b.end, chunk.SegmentID; f.full() && !keepsRead() {
+				if from, segment = b.end, b.segment; f.full() && !keepsRead() {
 					continue reading
 				}
 			}
@@ -137,7 +142,7 @@ func (f *follower) take(most int) (b fetched, left bool, err error) {
 		return b, true, nil
 	}
 	b = f.batches.Pop()
-	f.bytes, f.next = f.bytes-len(b.encoded), b.end
+	f.bytes, f.next, f.after = f.bytes-len(b.encoded), b.end, b.segment
 	f.room.raise()
 	return b, false, nil
 }

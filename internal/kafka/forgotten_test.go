@@ -15,9 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
-	"github.com/switchyard-log/switchyard/blob"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/logcopy"
 )
 
 // dated is a producer's batch of one record.
@@ -103,10 +101,20 @@ func (c caller) newProducer() int64 {
 
 // startLoss makes the log "lossy", and returns a function that accepts the loss of its end. All its entries are kept.
 func startLoss(t *testing.T) (*rig, func()) {
+	r, lose := startLossOf(t, "lossy")
+	return r, func() {
+		tail := must(r.Log("lossy").Tail(bounded(t)))(t)
+		lose()
+		require.Greater(t, must(r.Log("lossy").Append(bounded(t), []byte("after the loss")))(t), tail)
+	}
+}
+
+// startLossOf is [startLoss] for any log, which then ends with the gap.
+func startLossOf(t *testing.T, name string) (*rig, func()) {
 	r := startRig(t, Config{})
 	alone := func(node string) *api.Layout { return &api.Layout{Replicas: 1, Nodes: []string{node}} }
-	require.NoError(t, r.CreateLog(bounded(t), "lossy", alone("n1"), client.Confirmed))
-	log := r.Log("lossy")
+	require.NoError(t, r.CreateLog(bounded(t), name, alone("n1"), client.Confirmed))
+	log := r.Log(name)
 	return r, func() {
 		ctx := bounded(t)
 		tail := must(log.Tail(ctx))(t)
@@ -125,7 +133,6 @@ func startLoss(t *testing.T) (*rig, func()) {
 			require.NoError(t, ctx.Err(), "%v", err)
 			time.Sleep(100 * time.Millisecond)
 		}
-		require.Greater(t, must(log.Append(ctx, []byte("after the loss")))(t), tail)
 	}
 }
 
@@ -186,14 +193,7 @@ func TestAProducersFirstBatchLandsOnceAcrossACopy(t *testing.T) {
 	r.create(t, "copied")
 	first := dated(r.call(t, 0).newProducer(), 0, 0, time.Now(), "a")
 	r.call(t, 0).lands("copied", first, 0)
-	backup, log := blob.Directory(t.TempDir()), func() *logcopy.Log { return &logcopy.Log{Client: r.Client, Name: "copied"} }
-	run := func(source logcopy.Source, target logcopy.Target) {
-		copier := logcopy.Copier{Source: source, Target: target, Timeout: time.Minute, OnProgress: func(logcopy.Progress) {}, OnWarning: func(error) {}}
-		must(copier.Run(bounded(t)))(t)
-	}
-	run(log(), &logcopy.Backup{Store: backup})
-	require.NoError(t, r.DeleteLog(bounded(t), "copied"))
-	run(&logcopy.Backup{Store: backup}, log())
+	r.backUp(t, "copied")()
 
 	c := r.call(t, 1)
 	requireCode(t, kerr.ProducerFenced, c.answer("copied", first).ErrorCode)

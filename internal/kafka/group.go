@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -65,20 +67,48 @@ func (c *connection) readGroup(ctx context.Context, name string) (*group, error)
 	} else if err != nil {
 		return nil, err
 	}
-	for e, err := range log.Read(ctx, client.Last(1)) {
+	for e, err := range lastState(ctx, log, bounds) {
 		if errors.Is(err, client.ErrTrimmed) { // Another gateway has just written and trimmed.
 			return nil, kerr.CoordinatorLoadInProgress
 		} else if err != nil {
 			return nil, err
 		} else if json.Unmarshal(e.Data, g) == nil && g.Offsets != nil {
-			g.tail, g.written = e.Position+1, e.Time
-			if g.Cluster != bounds.ClusterId { // A member from before a restore may be beyond a fork. It must join again, and resume from an offset that is checked.
+			g.tail, g.written = max(e.Position+1, bounds.LostTo), e.Time
+			// A member from before a restore may be beyond a fork, and one from before a loss may have been replaced.
+			// It must join again, and resume from an offset that is checked.
+			if g.Cluster != bounds.ClusterId || e.Position < bounds.LostTo {
 				g.Member, g.Cluster = "", bounds.ClusterId
 			}
 			return g, nil
 		}
 	}
 	return nil, refuse(kerr.InvalidRecord, "the log %q does not end with a group's state: delete it to start the group afresh", log.Name())
+}
+
+// lastState yields the last entry that can be read, if there is one. After the loss of the log's end
+// that is an earlier state, whose offsets at worst repeat records.
+func lastState(ctx context.Context, log *client.Log, bounds *api.TailResponse) iter.Seq2[client.Entry, error] {
+	if bounds.Tail > bounds.LostTo {
+		return log.Read(ctx, client.Last(1))
+	}
+	return func(yield func(client.Entry, error) bool) {
+		var last *client.Entry
+		for from := bounds.TrimPoint; from < bounds.Tail; {
+			for e, err := range log.Read(ctx, client.From(from), client.To(bounds.Tail)) {
+				if errors.Is(err, client.ErrLost) {
+					from = api.AsError(err).Value
+				} else if err != nil {
+					yield(e, err)
+					return
+				} else {
+					from, last = e.Position+1, &e
+				}
+			}
+		}
+		if last != nil {
+			yield(*last, nil)
+		}
+	}
 }
 
 // changeGroup stores what edit makes of a group's state, unless edit fails. It calls edit again if another change comes between.

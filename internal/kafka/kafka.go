@@ -62,17 +62,24 @@ type gateway struct {
 	strangers lobby.Lobby[net.Conn]
 }
 
-// Serve answers the listener's connections until ctx ends, and closes the listener.
-func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	defer listener.Close()
+func newGateway(config Config) (*gateway, error) {
 	brokers, err := newBrokers(config)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	g := &gateway{
+	return &gateway{
 		Config: config, brokers: brokers, warnings: rate.NewLimiter(2, 20),
 		connections: semaphore.NewWeighted(maxConnections), followers: semaphore.NewWeighted(maxFollowers), waitingReads: semaphore.NewWeighted(maxWaitingReads),
 		requestBytes: semaphore.NewWeighted(maxHeldBytes), batchBytes: semaphore.NewWeighted(maxHeldBytes),
+	}, nil
+}
+
+// Serve answers the listener's connections until ctx ends, and closes the listener.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	defer listener.Close()
+	g, err := newGateway(config)
+	if err != nil {
+		return err
 	}
 	g.Logger.Info("serving", "listen", listener.Addr(), "advertise", g.Advertise)
 	var serving sync.WaitGroup

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,10 +146,13 @@ func (n numbering) put(ctx context.Context, writer string, token uint64, note cl
 
 func (n numbering) call(ctx context.Context, writer string, request *api.AppendRequest) (position uint64, err error) {
 	request.Log, request.Writer = n.log, &api.Writer{Name: writer, LogId: n.logID, Epoch: n.logEpoch, Replays: true}
+	var refusal error // It is not retried here, for the reason that [producer] gives.
 	err = n.cluster.Do(ctx, func(ctx context.Context, to grpc.ClientConnInterface) error {
 		response, err := api.NewLogClient(to).Append(ctx, request)
-		position = response.GetPosition()
+		if position = response.GetPosition(); api.AsError(err).GetCode() == api.Error_REFUSED {
+			refusal, err = api.AsError(err), nil
+		}
 		return err
 	})
-	return position, err
+	return position, cmp.Or(err, refusal)
 }

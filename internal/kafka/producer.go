@@ -17,6 +17,10 @@ const writerBytes = 8 << 20
 //
 // An idempotent one has two named writers, which numbering.go explains. Each of its batches goes
 // to both at once, and is acknowledged only when both have answered.
+//
+// librdkafka gives up a request whose oldest record has timed out, and sends the other records
+// again in a new epoch. So the gateway sends a batch no more once the log has refused it, the
+// request has timed out, or the producer has hung up. The producer's own retries do that.
 type producer struct {
 	id    int64 // negative unless it is idempotent
 	epoch int16
@@ -45,11 +49,11 @@ func openProducer(ctx context.Context, cluster *client.Client, anchors *anchors,
 	if err != nil {
 		return nil, err
 	}
-	only, epoch := client.OnlyLog(n.logID), client.WithEpoch(*n.logEpoch)
+	only, epoch, once := client.OnlyLog(n.logID), client.WithEpoch(*n.logEpoch), client.FailIfRefused()
 	return &producer{
 		id: b.producer, epoch: b.epoch, next: b.first, replays: used - token, numbering: n, token: token, anchors: anchors,
-		batches: log.NewWriter(client.Named(n.batches(b.epoch), token), only, epoch, client.BufferBytes(writerBytes)),
-		ends:    log.NewWriter(client.Named(n.ends(b.epoch), token), only, epoch, client.Independent()),
+		batches: log.NewWriter(client.Named(n.batches(b.epoch), token), only, epoch, once, client.BufferBytes(writerBytes)),
+		ends:    log.NewWriter(client.Named(n.ends(b.epoch), token), only, epoch, once, client.Independent()),
 	}, nil
 }
 
@@ -137,8 +141,18 @@ func (p *producer) start(ctx context.Context, w *client.Writer, b client.Batch, 
 		case <-answered:
 			return position, failure
 		case <-ctx.Done():
+			p.abandon()
 			return 0, ctx.Err()
 		}
+	}
+}
+
+// abandon stops an idempotent producer's writers at once.
+func (p *producer) abandon() {
+	if p.ends != nil {
+		p.failed.Store(true)
+		p.batches.Close()
+		p.ends.Close()
 	}
 }
 

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/switchyard-log/switchyard/client"
 )
@@ -111,6 +114,25 @@ func TestAnIdempotentProducer(t *testing.T) {
 			require.Equal(t, []string{"a", "b", "c"}, entries(t, log))
 		})
 	}
+
+	t.Run("is told of a quota at once, so that no batch which it gives up lands later", func(t *testing.T) {
+		log, a := r.create(t, "full"), r.call(t, 0)
+		must(r.SetQuota(bounded(t), "full", client.StoredBytes(64<<10)))(t)
+		// The request's own time would outlast the connection's.
+		require.NoError(t, a.SetDeadline(time.Now().Add(maxProduceTimeout-time.Second)))
+		send := func(epoch int16, first int32) int16 {
+			return ask[*kmsg.ProduceResponse](a, produceRequest("full", numbered(epoch, first, strings.Repeat("x", 20_000)))).Topics[0].Partitions[0].ErrorCode
+		}
+		first := int32(0)
+		for send(0, first) == 0 {
+			first++
+		}
+		requireCode(t, kerr.RequestTimedOut, send(0, first))
+		requireCode(t, kerr.RequestTimedOut, send(1, 0))
+		tail := must(log.Tail(bounded(t)))(t)
+		must(r.SetQuota(bounded(t), "full", client.StoredBytes(1<<30)))(t)
+		require.EqualValues(t, tail, r.call(t, 0).answer("full", numbered(2, 0, "sent again")).BaseOffset)
+	})
 
 	t.Run("is told of a fence", func(t *testing.T) {
 		log, a := r.create(t, "fenced"), r.call(t, 0)

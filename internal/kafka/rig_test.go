@@ -46,6 +46,15 @@ func startRig(t *testing.T, config Config) *rig {
 	return r
 }
 
+// connectionFor is a connection without a socket, whose state a test can set.
+func (r *rig) connectionFor(t *testing.T) *connection {
+	g := must(newGateway(Config{Advertise: r.gateways[0], Logger: slog.New(slog.DiscardHandler)}))(t)
+	c := g.newConnection(t.Context(), nil)
+	c.cluster = r.Client
+	t.Cleanup(c.background.Wait)
+	return c
+}
+
 func must[T any](value T, err error) func(*testing.T) T {
 	return func(t *testing.T) T {
 		t.Helper()
