@@ -36,7 +36,7 @@ func TestTutorial(t *testing.T) {
 		endpoints = append(endpoints, fmt.Sprintf("127.0.0.1:%d", port+10*i))
 	}
 	follow(t, []string{"SWITCHYARD_ENDPOINTS=" + strings.Join(endpoints, ",")},
-		strings.NewReplacer("switchyard dev ", fmt.Sprintf("switchyard dev --port %d ", port)), "guide/tutorial.md")
+		strings.NewReplacer("switchyard dev ", fmt.Sprintf("switchyard dev --port %d -- %s ", port, strings.Join(localtest.NoFalseFailovers, " "))), "guide/tutorial.md")
 }
 
 func TestHTTP(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
@@ -127,7 +128,7 @@ func TestAnAttemptThatWaitedInAPausedNodeDoesNotLandAgain(t *testing.T) {
 // The retry comes seconds after its first attempt, with the default window, and the entry is one of those that are kept.
 func TestARetryAfterAnAcceptedLossDoesNotRepeatAnEntryThatWasKept(t *testing.T) {
 	t.Parallel()
-	c := start(t, five())
+	c := start(t, five(localtest.NoFalseFailovers...)) // The open segment must still be on the two that are killed.
 	c.awaitAllHealthy(t)
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1", "n2", "n3"}})
 	require.Equal(t, `{"position":0}`, postWithKey(t, c.Node("n1"), "order-17", "paid"))
