@@ -13,6 +13,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
 	"github.com/switchyard-log/switchyard/internal/transport/certs"
 	"github.com/switchyard-log/switchyard/internal/transport/dial"
+	"github.com/switchyard-log/switchyard/internal/transport/summed"
 )
 
 // etcd calls its peers with HTTP transports of its own making. They obey HTTPS_PROXY, and give a lookup and a name's first
@@ -48,7 +49,13 @@ func takeOverCalls(server *etcdserver.EtcdServer, streams *streamCalls, id *cert
 func withDialer(theirs *http.Transport, id *certs.Identity, connect func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
 	ours := theirs.Clone()
 	ours.Proxy, ours.DialContext = nil, connect
-	if id != nil {
+	if id == nil {
+		ours.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, theirs.TLSHandshakeTimeout)
+			defer cancel()
+			return summed.Dial(ctx, func(ctx context.Context) (net.Conn, error) { return connect(ctx, network, address) })
+		}
+	} else {
 		ours.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			raw, err := connect(ctx, network, address)
 			if err != nil {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/switchyard-log/switchyard/internal/meta/etcd"
+	"github.com/switchyard-log/switchyard/internal/transport/summed"
 	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
 
@@ -38,13 +39,21 @@ func (m *Member) listen() error {
 		ReadHeaderTimeout: time.Minute,
 		ErrorLog:          slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug),
 	}
-	go func() { m.fail(m.peers.Serve(m.config.Identity.ForNodes(peerListener{peers}))) }()
+	go func() { m.fail(m.peers.Serve(m.protect(peerListener{peers}))) }()
 
 	clients, err := tcp.Listen(m.config.ListenClient)
 	if err == nil {
-		m.users.Go(func() { m.serveClients(m.config.Identity.ForNodes(clients)) })
+		m.users.Go(func() { m.serveClients(m.protect(clients)) })
 	}
 	return err
+}
+
+// protect gives a port TLS, or at least checksums.
+func (m *Member) protect(l net.Listener) net.Listener {
+	if m.config.Identity == nil {
+		return summed.Listener(l)
+	}
+	return m.config.Identity.ForNodes(l)
 }
 
 // A peerListener gives up on a member that has stopped reading, as package embed's does.

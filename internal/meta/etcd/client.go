@@ -116,7 +116,7 @@ func (c *Client) SetEndpoints(endpoints []string) error {
 		if same(c.local) || slices.ContainsFunc(c.remotes, same) {
 			continue
 		}
-		if r, err := remoteRoute(endpoints[i], c.secure); err != nil {
+		if r, err := remoteRoute(endpoints[i], c.secure, c.identity != nil); err != nil {
 			errs = append(errs, err)
 		} else {
 			r.only = c.identity

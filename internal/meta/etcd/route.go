@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/switchyard-log/switchyard/internal/transport/dial"
+	"github.com/switchyard-log/switchyard/internal/transport/summed"
 )
 
 // A route is one way into the cluster: the local member, or a connection to another.
@@ -77,12 +78,17 @@ func hostOf(url string) string {
 }
 
 // remoteRoute connects at once and stays connected, so that a failover finds the way open.
-func remoteRoute(endpoint string, secure Dialer) (*route, error) {
+// An embedded member is offered checksums if there is no TLS.
+func remoteRoute(endpoint string, secure Dialer, embedded bool) (*route, error) {
 	if secure == nil && strings.HasPrefix(endpoint, "https://") {
 		return nil, fmt.Errorf("etcd endpoint %q needs a certificate, and none was given", endpoint)
 	}
 	connect := secure
-	if connect == nil {
+	if connect == nil && embedded {
+		connect = func(ctx context.Context, address string) (net.Conn, error) {
+			return summed.Dial(ctx, func(ctx context.Context) (net.Conn, error) { return dial.TCP(ctx, address) })
+		}
+	} else if connect == nil {
 		connect = dial.TCP
 	}
 	conn, err := grpc.NewClient("passthrough:///"+hostOf(endpoint),
