@@ -22,11 +22,16 @@ import (
 // appends and heartbeats waiting too. So only maxStarting are let onto the loop until they have
 // their first entries or, if they follow, their place. The others wait here, for less time than
 // a client takes to give a node up as silent.
+//
+// A read that is still starting after startingFor is waiting for another node, and costs the loop nothing.
+// It gives its place back, or the readers of some hundred stuck logs would have them all.
 const (
-	maxStarting     = 512
+	startingFor     = 100 * time.Millisecond
 	maxWaitingReads = 8192
 	maxReadWait     = 250 * time.Millisecond
 )
+
+var maxStarting = 512 // A test lowers it.
 
 // Read implements [api.LogServer].
 func (s *Server) Read(req *api.ReadRequest, stream api.Log_ReadServer) error {
@@ -80,6 +85,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	s.Loop.Post(func() {
 		task = s.Loop.Go(func(t *loop.Task) {
 			defer started()
+			defer t.After(startingFor, started)()
 			ended <- s.read(t, req, wanted, func(chunk gateway.Chunk) {
 				if chunk.Next() > chunk.Position || req.Follow {
 					started()
