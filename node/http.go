@@ -39,6 +39,7 @@ func (r *incarnation) serveHTTP() error {
 	guarding, stop := context.WithCancel(r.ctx)
 	r.onClose(stop)
 	r.serving.Go(func() { r.connections.Guard(guarding, r.config.Logger) })
+	r.serving.Go(func() { r.connections.KeepFiles(guarding, r.config.Logger) })
 	return nil
 }
 

@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/switchyard-log/switchyard/internal/process/files"
 	"github.com/switchyard-log/switchyard/internal/transport/lobby"
 	"github.com/switchyard-log/switchyard/internal/transport/tcp"
 )
@@ -40,6 +41,8 @@ type Connections struct {
 	// See files.go.
 	spares               map[*Conn]struct{}
 	most, mostWithSpares int
+	ownFiles, overdrawn  int
+	openFiles            func() int
 	// See strangers.go.
 	strangers    lobby.Lobby[*Conn]
 	maxStrangers int
@@ -49,6 +52,7 @@ type Connections struct {
 func New() *Connections {
 	c := &Connections{open: map[ends]*Conn{}, spares: map[*Conn]struct{}{}}
 	c.most, c.mostWithSpares = fileLimits()
+	c.ownFiles, c.openFiles = OwnFiles(), files.Open
 	c.allocations.nudge = make(chan struct{}, 1)
 	return c
 }
@@ -129,9 +133,10 @@ func (l listener) Accept() (net.Conn, error) {
 func (c *Connections) add(conn *Conn) bool {
 	c.allocations.take(ordinaryBytes)
 	c.mu.Lock()
-	if len(c.open) > c.sweepAt || len(c.open) >= c.mostWithSpares && time.Since(c.swept) > lookEvery {
+	if len(c.open) > c.sweepAt || len(c.open) >= c.allowed(c.mostWithSpares) && time.Since(c.swept) > lookEvery {
 		c.sweep()
 	}
+	c.recount()
 	stranger, spare, ok := c.makeRoom(conn.conn.RemoteAddr())
 	if ok {
 		if closed := c.open[conn.ends]; closed != nil {

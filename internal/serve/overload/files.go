@@ -3,15 +3,74 @@ package overload
 import (
 	"cmp"
 	"context"
+	"log/slog"
+	"math"
 	"net"
+	"slices"
+	"time"
 
 	"github.com/switchyard-log/switchyard/internal/process/files"
+	"github.com/switchyard-log/switchyard/internal/process/sleep"
 )
 
 // Suppose that a node may open 20,000 files, and has 7,000 clients and as many spare connections. Each node that
 // is lost brings it more. If clients took the last descriptor, the node could open no segment and reach no peer,
 // and would fail like the one before it. So a twentieth of the limit is kept for the node itself. Spare connections
 // are only a convenience, so they stop as much earlier again, and are closed to make room for connections that work.
+//
+// No fixed share is enough for the node, since every busy copy has a file open, and a failover brings more. So the
+// descriptors are counted. Clients get fewer by as many as the node has beyond half of its share, and the newest are
+// closed if they leave less than that half free.
+
+// recountEvery is how soon clients make way for the node's own files.
+const recountEvery = 20 * time.Millisecond
+
+// recount works out how many connections the node takes now. The lock is held.
+func (c *Connections) recount() {
+	c.overdrawn = max(0, c.openFiles()-len(c.open)-c.ownFiles/2)
+}
+
+// KeepFiles closes connections whenever the node needs their descriptors, until ctx ends.
+func (c *Connections) KeepFiles(ctx context.Context, logger *slog.Logger) {
+	for pause := lookEvery; sleep.For(ctx, pause); {
+		free := c.most + c.ownFiles - c.openFiles()
+		if pause = lookEvery; free < 2*c.ownFiles {
+			pause = recountEvery
+		}
+		if free < c.ownFiles/2-placesForStrangers {
+			victims := c.newest(c.ownFiles/2 - free)
+			for _, conn := range victims {
+				conn.Evict()
+			}
+			if len(victims) > 0 {
+				logger.Warn("the node is short of descriptors, so its newest clients' connections were closed: raise its limit on open files", "connections", len(victims))
+			}
+		}
+	}
+}
+
+// newest chooses so many connections, spares first. It leaves the oldest few, so that probes and operators still get through.
+func (c *Connections) newest(count int) []*Conn {
+	conns := c.list()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	rank := func(conn *Conn) uint64 {
+		if _, spare := c.spares[conn]; spare {
+			return math.MaxUint64
+		}
+		return conn.number
+	}
+	slices.SortFunc(conns, func(a, b *Conn) int { return cmp.Compare(rank(b), rank(a)) })
+	return conns[:max(0, min(count, len(conns)-leastConnections))]
+}
+
+// leastConnections is how many a node takes, however many files it has open itself.
+const leastConnections = 4 * placesForStrangers
+
+// allowed returns what is left for clients of one of the [fileLimits]. The lock is held.
+func (c *Connections) allowed(limit int) int {
+	return max(limit-c.overdrawn, min(limit, leastConnections))
+}
 
 // fileLimits returns how many connections a node takes, and how many it may have and still take a spare one.
 func fileLimits() (most, mostWithSpares int) {
@@ -28,7 +87,7 @@ func OwnFiles() int {
 // makeRoom reports whether there is room for one more connection. The lock is held, and the caller must close the stranger or the spare, if there is one.
 func (c *Connections) makeRoom(newcomer net.Addr) (stranger, spare *Conn, ok bool) {
 	crowded := c.maxStrangers > 0 && c.strangers.Len() >= c.maxStrangers
-	if len(c.open) < c.most && !crowded {
+	if len(c.open) < c.allowed(c.most) && !crowded {
 		return nil, nil, true
 	}
 	if stranger, ok := c.strangers.Expel(newcomer); ok {
@@ -50,7 +109,7 @@ const placesForStrangers = 16
 // surplus returns the connection to close, if any, now that a newcomer is no stranger: a spare, or else one of a
 // principal that has far more than the newcomer's, or else the newcomer. The lock is held.
 func (c *Connections) surplus(newcomer *Conn) *Conn {
-	if len(c.open)-c.strangers.Len() <= c.most-placesForStrangers {
+	if len(c.open)-c.strangers.Len() <= c.allowed(c.most)-placesForStrangers {
 		return nil
 	}
 	surplus := cmp.Or(c.takeSpare(), c.greediest(newcomer))
@@ -99,7 +158,7 @@ func Spare(call context.Context) (release func(), ok bool) {
 	c := conn.all
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.open) > c.mostWithSpares {
+	if len(c.open) > c.allowed(c.mostWithSpares) {
 		return nil, false
 	}
 	c.spares[conn] = struct{}{}
