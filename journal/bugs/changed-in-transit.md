@@ -14,10 +14,14 @@ A model testing faults from the field found it: a wrong answer, and with a secon
   | A lookup that reads only a section of a large batch | The directory says whether the batch fitted its CRC after the sections were summed. If not, the batch is read whole |
   | To an archive, a tag index, a filter, a decompression or a copier | These already took only batches that had passed `batch.Check` |
   | Every other message between nodes | A stamp with CRC32Cs ahead of each frame of the mesh. One that does not fit ends the connection, and is logged |
+  | Between embedded etcd members, and from nodes to those | Records with a CRC32C, beneath HTTP and gRPC. A member of an earlier release declines them, and is called again without |
+  | Between a node and a Go or Python client, copiers included | A stamp in each message of the direct transport, as a field that earlier releases skip |
+
+  Plain gRPC and HTTP have no place for a checksum that every client would send. So the other clients, and an operator's own etcd, still need TLS against this, as the guarantees now say.
 
 - **What was considered.**
   - Judging the batch's CRC in recovery too. A wrong batch in the last group would then pass for a torn write and be cut off, although it had been acknowledged.
   - Gating the stamps on the cluster version, or negotiating. The mesh's connections go one way, and an earlier sender hangs up if it hears anything. But earlier receivers drop a frame of no kind, so a stamp has that form and needs neither.
   - One checksum behind each frame. A changed length would leave the receiver waiting for up to 160 MB on a quiet lane, so the lengths have their own, ahead of them.
-- **Tests.** `TestNoEntryIsAcknowledgedByReplicasThatGotItChanged`, `TestAHolderKeepsNoBatchThatItGotChanged` and `TestBytesThatChangeOnAnyHopReachNoDiskAndNoReader` in `test/sim`, `TestABatchThatWasStoredWrongIsNeverServedAndCanBeMended` in package disk, and `TestAFrameThatChangesOnItsWayEndsTheConnectionAndIsNotDelivered` in package mesh.
+- **Tests.** `TestNoEntryIsAcknowledgedByReplicasThatGotItChanged`, `TestAHolderKeepsNoBatchThatItGotChanged` and `TestBytesThatChangeOnAnyHopReachNoDiskAndNoReader` in `test/sim`, `TestABatchThatWasStoredWrongIsNeverServedAndCanBeMended` in package disk, and `TestAFrameThatChangesOnItsWayEndsTheConnectionAndIsNotDelivered` in package mesh. `TestAnEntryThatChangesBetweenAClientAndItsNodeIsSentAgain` in `test/e2e`, the direct transport's vectors, and the tests of package summed cover the other links.
 - **Cost.** A directory has four more bytes, which earlier releases take for padding. A lookup in a large batch that an earlier release stored reads all of it, which is up to 1 MiB in place of 40 KiB. A frame has 21 more bytes, with TLS too.
