@@ -21,6 +21,8 @@ type budget struct {
 
 	mu             sync.Mutex
 	inUse, waiting quota.Quota
+	// parked counts the reads that have given the node its place back, and still count against their log's half.
+	parked quota.Quota
 	// queues has one for each log with reads that wait, in the order in which they get a turn.
 	queues []*budgetQueue
 }
@@ -54,12 +56,16 @@ func (b *budget) queue(log logKey) *budgetQueue {
 	return nil
 }
 
-// acquire waits for a place, which [budget.release] gives back.
+func (b *budget) take(log logKey) bool {
+	return 2*(b.inUse.Of(log)+b.parked.Of(log)) < b.inUse.Size && b.inUse.Take(log, 1)
+}
+
+// acquire waits for a place, which [budget.placeOf] then returns.
 func (b *budget) acquire(ctx context.Context, log logKey, client quota.Client) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	q := b.queue(log)
-	if q == nil && b.inUse.Take(log, 1) {
+	if q == nil && b.take(log) {
 		return nil
 	}
 	if !b.waiting.Allows(log, 1) && (q == nil || !q.waiters.Welcomes(client)) {
@@ -71,7 +77,7 @@ func (b *budget) acquire(ctx context.Context, log logKey, client quota.Client) e
 		b.queues = append(b.queues, q)
 	}
 	granted := make(chan struct{})
-	place := q.waiters.Join(client, granted)
+	turn := q.waiters.Join(client, granted)
 
 	b.mu.Unlock()
 	select {
@@ -84,7 +90,7 @@ func (b *budget) acquire(ctx context.Context, log logKey, client quota.Client) e
 	case <-granted:
 		return nil
 	default:
-		q.waiters.Leave(place)
+		q.waiters.Leave(turn)
 		b.left(q)
 		return b.refuse()
 	}
@@ -102,15 +108,38 @@ func (b *budget) refuse() error {
 	return b.refusal
 }
 
-// release gives back a place, and lets in the first read of one log after another for as long as any fits.
-func (b *budget) release(log logKey) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.inUse.Add(log, -1)
+// A place is what one read has of a budget. Any goroutine may call its methods, any number of times.
+type place struct {
+	budget *budget
+	log    logKey
+	// in is the quota that counts it, or nil once it has been released.
+	in *quota.Quota
+}
+
+func (p *place) park()    { p.moveTo(&p.budget.parked) }
+func (p *place) release() { p.moveTo(nil) }
+
+func (p *place) moveTo(to *quota.Quota) {
+	p.budget.mu.Lock()
+	defer p.budget.mu.Unlock()
+	if p.in != nil {
+		if p.in.Add(p.log, -1); to != nil {
+			to.Add(p.log, 1)
+		}
+		p.in = to
+		p.budget.serve()
+	}
+}
+
+// placeOf returns the place that [budget.acquire] has just given a read.
+func (b *budget) placeOf(log logKey) *place { return &place{b, log, &b.inUse} }
+
+// serve lets in the first read of one log after another for as long as any fits. The lock is held.
+func (b *budget) serve() {
 	for passed := 0; passed < len(b.queues); passed++ {
 		q := b.queues[0]
 		b.queues = append(b.queues[1:], q)
-		if next := q.waiters.Next(); b.inUse.Take(q.log, 1) {
+		if next := q.waiters.Next(); b.take(q.log) {
 			q.waiters.Serve(next)
 			b.left(q)
 			close(next.Request)

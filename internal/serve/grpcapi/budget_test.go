@@ -28,7 +28,7 @@ func TestANewClientGetsTheNextTurnThoughAnotherHasFilledTheQueue(t *testing.T) {
 		ask("host:2")
 		for _, want := range []quota.Client{"host:1", "host:1", "host:2"} {
 			require.Equal(t, want, <-granted)
-			b.release(1)
+			b.placeOf(1).release()
 		}
 	})
 }

@@ -24,7 +24,7 @@ import (
 // a client takes to give a node up as silent.
 //
 // A read that is still starting after startingFor is waiting for another node, and costs the loop nothing.
-// It gives its place back, or the readers of some hundred stuck logs would have them all.
+// It then counts only against its own log, or the readers of some hundred stuck logs would have every place.
 const (
 	startingFor     = 100 * time.Millisecond
 	maxWaitingReads = 8192
@@ -70,7 +70,8 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	if err := starting.acquire(ctx, keyOf(req.Log), quota.Client(wanted.Client)); err != nil {
 		return err
 	}
-	started := sync.OnceFunc(func() { starting.release(keyOf(req.Log)) })
+	held := starting.placeOf(keyOf(req.Log))
+	started := sync.OnceFunc(held.release)
 	defer started()
 
 	// A chunk counts against the node's memory for readers until it is taken, and the task
@@ -85,7 +86,7 @@ func (s *Server) ReadChunks(ctx context.Context, req *api.ReadRequest, send func
 	s.Loop.Post(func() {
 		task = s.Loop.Go(func(t *loop.Task) {
 			defer started()
-			defer t.After(startingFor, started)()
+			defer t.After(startingFor, held.park)()
 			ended <- s.read(t, req, wanted, func(chunk gateway.Chunk) {
 				if chunk.Next() > chunk.Position || req.Follow {
 					started()
