@@ -94,9 +94,10 @@ func (k *Repairer) rescue(t *loop.Task, chosen func(id, segment uint64) bool) er
 			places[c.Successor.ID] = place{&c.Successor.Segment, c.Trim}
 		}
 	}
+	mayBeWrongHistory := len(k.logs.Store.Restoration().Descent.From) > 0 // Its trims may not be this disk's.
 	inLog := func(b batch.Batch) bool {
 		p, ok := places[b.Segment()]
-		return ok && (p.End == nil || b.Start().Offset < p.End.Offset) && b.Start().Position >= p.trim
+		return ok && (p.End == nil || b.Start().Offset < p.End.Offset) && (b.Start().Position >= p.trim || !mayBeWrongHistory)
 	}
 	for _, id := range slices.Sorted(maps.Keys(held.Copies)) {
 		if err := k.rescueCopy(t, id, held.Copies[id].Stored, chosen, inLog); err != nil {

@@ -27,6 +27,9 @@ func (k *Repairer) settleRing(t *loop.Task) {
 		if k.Holder == nil || k.rescueAfterRestore(t) != nil {
 			continue
 		}
+		if k.Ring != nil {
+			k.Ring.Erase()
+		}
 		changes, copies := k.logs.Changes(), k.Holder.Remembered()
 		if len(copies) == 0 || changes == settled.changes && slices.Equal(copies, settled.copies) {
 			continue

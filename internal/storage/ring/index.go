@@ -22,6 +22,8 @@ func newIndex() *index { return &index{copies: map[uint64]*heldCopy{}} }
 type heldCopy struct {
 	places          []place // in order of offset, and none below covered
 	covered, commit loglet.Offset
+	// blocks has a bit for each block in which it has had a record.
+	blocks uint32
 	// damaged is set once a read has found one of its batches damaged.
 	damaged bool
 }
@@ -51,7 +53,7 @@ func (c *heldCopy) find(offset loglet.Offset) (int, bool) {
 // add takes in a record that is synced. It is not live if it is covered already, or a repeat.
 func (x *index) add(block int, group int64, r record) {
 	c := x.copy(r.copy)
-	c.commit = max(c.commit, r.commit)
+	c.commit, c.blocks = max(c.commit, r.commit), c.blocks|1<<block
 	if i, repeat := c.find(r.offset); !repeat && r.offset >= c.covered {
 		c.places = slices.Insert(c.places, i, place{r.offset, block, group, r.at, int64(len(r.batch)), false})
 		x.live[block]++

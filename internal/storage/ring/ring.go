@@ -5,7 +5,8 @@
 // over, which is faster than growing a file. The file grows only when no such block is at hand, and
 // at its limit the ring refuses: it never drops a batch by itself.
 //
-// Forgetting writes nothing, so a restart may bring back batches that were forgotten (recover.go).
+// Forgetting writes nothing, so a restart may bring back batches that were forgotten (recover.go),
+// until they have been written over or erased (erase.go).
 // The ring answers for an earlier incarnation only if it can prove that it has lost nothing of that one.
 //
 // A [Ring] lives on the node's loop and reaches the disk only through a [disk.FS]. Its methods must be
@@ -61,6 +62,9 @@ type Ring struct {
 	writer
 	// readers counts the reads of each block that are under way.
 	readers [maxBlocks]int
+	// forgotten has a bit for each block that is to be erased, and askedAtErase is what asked was at the last look.
+	forgotten    uint32
+	askedAtErase uint64
 
 	stopwatch *loop.Stopwatch // of the write that is under way
 	failure   error           // the last write or sync that failed
@@ -98,6 +102,7 @@ func (r *Ring) Cover(id uint64, below loglet.Offset) {
 func (r *Ring) Forget(id uint64) {
 	if c := r.copies[id]; c != nil {
 		r.drop(c, len(c.places))
+		r.forgotten |= c.blocks
 		delete(r.copies, id)
 	}
 }
