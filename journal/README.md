@@ -670,6 +670,8 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [Entries on machines that come late to a restore stay missing, or are given up](bugs/late-disk-entries-stay-missing.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [Without a majority, the `etcd` protocol takes a slow member for one that has nothing](bugs/slow-etcd-member-proves-loss.md) | Found by a model reading the code, a loss | Fixed |
 | [A disk forgets its oldest move](bugs/disk-forgets-oldest-move.md) | Found by a model reading the code, a possible loss | Fixed |
+| [Trimmed and deleted entries stay in a ring, and a restore sets them aside](bugs/ring-keeps-deleted-entries.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
+| [A frozen machine wakes beside its replacement, and both disks count as older copies](bugs/twins-refute-each-other.md) | Found by a model recording requests under faults, an outage | **Open** |
 | [With a memo, one older disk beside a reboot waits for an operator](bugs/memo-takes-older-for-damaged.md) | Found by the simulator, an outage | **Partly fixed** |
 | [In three simulated runs, a node with an older disk is taken at its word](bugs/older-disk-passes-unnoticed.md) | Found by the simulator, a mistake in its auditor | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |

@@ -46,7 +46,7 @@ func (r Record) LacksWork(disk uint64, counters []Counter) bool {
 	return r.Lacks(disk, 0, reports(counters).without(history(r.Own).mayPardon))
 }
 
-func (l *State) pardons(m Counter) bool { return l.moved && l.own.mayPardon(m) }
+func (l *State) pardons(m Counter) bool { return l.moved && l.own.mayPardon(m) || l.shutOutAt(m) }
 
 func (h history) mayPardon(m Counter) bool {
 	known := func(own Counter) bool { return own.Incarnation == m.Incarnation }

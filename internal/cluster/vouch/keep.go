@@ -56,11 +56,11 @@ func (w *Witness) keep(from string, request *keepRequest, reply func(*receipt, e
 		reply(nil, errors.New("the disk is of one of two histories"))
 		return
 	}
-	w.state.absorb(from, map[string]reports{from: {request.Counter}})
 	if w.state.outlived(from, request.Counter) { // See moves.go.
 		reply(nil, errReplaced)
 		return
 	}
+	w.state.absorb(from, map[string]reports{from: {request.Counter}})
 	if len(w.owed) == maxOwed {
 		reply(nil, errors.New("the disk's counter has stalled"))
 		return

@@ -75,6 +75,19 @@ func (l *State) outlived(name string, m Counter) bool {
 	return slices.ContainsFunc(l.heard[name], func(later Counter) bool { return later.Disk == m.Disk && later.Boot > m.Boot && !later.idle() })
 }
 
+// fromOldMachine reports whether a message's sender knows of no count of its own that is not outlived.
+// Nothing that it says is kept: its counts stand for nothing firm, and would refute its replacement.
+func (l *State) fromOldMachine(from string, m *Message) bool {
+	own := m.Counters[from]
+	return len(own) > 0 && !slices.ContainsFunc(own, func(c Counter) bool { return !l.outlived(from, c) })
+}
+
+// shutOutAt reports whether a counter is from an old machine of this disk that the witnesses have shut
+// out. The disk holds all that it acknowledged firmly, however far it has counted since.
+func (l *State) shutOutAt(m Counter) bool {
+	return m.Disk == l.own.current().Disk && l.left(m.Incarnation) != nil && l.Proven(m.Incarnation)
+}
+
 func (l *State) hearShutOut(from string, word *shutOut) {
 	l.absorb(from, map[string]reports{l.name: word.Heard})
 	l.peers[from].shutOut = word

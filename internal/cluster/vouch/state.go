@@ -209,7 +209,7 @@ func (l *State) Ask(to string) *Message {
 // Answer takes a node's question, and returns the answer.
 func (l *State) Answer(from string, question *Message) *Message {
 	// A question without histories does not show whether an unmet node is a rival. Its answer to this node's question will.
-	if !l.findRival(from, question) && (l.met(from) || len(question.Histories) > 0) {
+	if !l.findRival(from, question) && (l.met(from) || len(question.Histories) > 0) && !l.fromOldMachine(from, question) {
 		l.absorb(from, question.Counters)
 		l.forgetVoid(from, question)
 	}
@@ -230,6 +230,9 @@ func (l *State) Answer(from string, question *Message) *Message {
 func (l *State) Hear(from string, answer *Message) {
 	if l.findRival(from, answer) {
 		l.peers[from].rival = true
+		l.Unanswered(from)
+		return
+	} else if l.fromOldMachine(from, answer) {
 		l.Unanswered(from)
 		return
 	}
