@@ -326,3 +326,26 @@ func TestWhatALateHolderHasOfAMissingSegmentStaysInTheLog(t *testing.T) {
 		s.over = true
 	})
 }
+
+// A listener keeps a saved notice for as long as its segment is open, and has nothing to set aside.
+func TestASavedNoticeHoldsUpNoRetirement(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 7, commit: api.CommitFast}, func(s *scenario) {
+		s.awaitHolder()
+		open := s.chain().Open()
+		listener := s.allBut(s.n1, s.n2, s.n3, s.machine(open.Placement.Holder.Node), s.machine(open.Standby))[0]
+		_, err := ask(s.task, listener, forever, func(t *loop.Task, n *node) (any, error) {
+			if err := n.engine.Store.Keep(t, metastore.Kept{Log: "another", Placement: loglet.Placement{Protocol: "quorum", ID: 1}}); err != nil {
+				return nil, err
+			}
+			return nil, t.Wait(func(done func(error)) {
+				n.engine.Repairer.Ring.Hold(open.Placement.Members[0].Copy, 1, [][]byte{{0}}, nil, 1, done)
+			})
+		})
+		s.succeed(err)
+		listener.leaving = true
+		s.retire(s.task, listener)
+		s.awaitRetired(listener)
+		s.expect(s.chain().Open().ID == open.ID, "the segment has ended")
+	})
+}

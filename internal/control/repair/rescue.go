@@ -60,7 +60,17 @@ func (k *Repairer) awaitsRescue(t *loop.Task, name string) (bool, error) {
 		return gaveUp, err
 	}
 	held, _ := loop.Await(t, k.Ring.List)
-	return len(held.Copies) > 0, nil
+	for _, id := range slices.Sorted(maps.Keys(held.Copies)) {
+		if stored := held.Copies[id].Stored; len(stored) > 0 {
+			raw, err := loop.Await(t, func(done func([][]byte, error)) { k.Ring.Read(id, stored[0].From, stored[0].To, 1, done) })
+			if err != nil {
+				return true, nil
+			} else if _, err := batch.Intact(raw[0]); err == nil { // A saved notice is no batch, and stays while its segment is open.
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // rescueEnded does the same as [Repairer.rescueAfterRestore] for those of some copies whose segments an accepted loss has touched.
