@@ -85,6 +85,9 @@ func (c *connection) openSource(ctx context.Context, s *source, asked kmsg.Fetch
 	log, bounds, err := c.bounds(ctx, s.topic, asked.Partition, asked.CurrentLeaderEpoch)
 	if s.id != [16]byte{} && (errors.Is(err, client.ErrNoSuchLog) || bounds != nil && s.id != topicID(s.topic, bounds.LogId)) {
 		return kerr.UnknownTopicID
+	} else if s.id != [16]byte{} && errors.Is(err, kerr.FencedLeaderEpoch) && asked.CurrentLeaderEpoch > leaderEpoch(bounds) {
+		// Two restores from the same disks count alike. A client would ignore the lower epoch, and wait for ever.
+		return refuse(kerr.InvalidRecord, "the consumer has read a history that another restore has replaced: restart it")
 	} else if err != nil {
 		return err
 	}

@@ -100,3 +100,10 @@ func TestWhatWasReadAheadInAnEarlierHistoryIsNotServed(t *testing.T) {
 	require.Contains(t, string(fetchAfter(shared).RecordBatches), "present")
 	requireCode(t, kerr.InvalidRecord, fetchAfter(shared+1).ErrorCode)
 }
+
+func TestAConsumerThatWouldIgnoreALowerEpochFails(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, Config{})
+	bounds := must(r.create(t, "orders").Bounds(bounded(t)))(t)
+	requireCode(t, kerr.InvalidRecord, r.call(t, 0).fetch("", topicID("orders", bounds.LogId), leaderEpoch(bounds)+1, 0).ErrorCode)
+}

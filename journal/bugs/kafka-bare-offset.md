@@ -18,5 +18,5 @@ Found by reading, a wrong answer. **Fixed.** What Kafka's protocol cannot carry 
 
 - **Rejected.** To refuse bare offsets on a restored log: nothing says whether a restore has forked, so kcat could never reconnect there, and programs that store their own offsets could never start.
   Offsets that are never used twice: an offset would no longer be a position, and a restore would void all those that programs have stored. Topic IDs in the metadata alone: franz-go then skips its check of the epoch, and relies on a fetch by ID.
-- **Cost.** Listing all topics asks for each log's ID. A later log's epoch may be lower, and a client with epochs but no topic IDs may then wait until it is restarted. So may any after a second restore from the same disks.
+- **Cost.** Listing all topics asks for each log's ID. A later log's epoch may be lower, and a client with epochs but no topic IDs may then wait until it is restarted.
 - **Tests.** `TestAConsumerDoesNotGoOnInALaterLogOfTheName` and `TestAGroup`, in `internal/kafka`. A marked test asked for the first of the two runs to be refused, which nothing can do, and was deleted.
