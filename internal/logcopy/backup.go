@@ -275,6 +275,9 @@ func (b *Backup) record(ctx context.Context, m manifest, uploads <-chan *upload,
 			return ctx.Err()
 		}
 		raise(&m.End, max(b.end.Position, u.to.Position))
+		if m.Format < taggedFormat && slices.ContainsFunc(u.pieces, hasTags) {
+			m.Format, changed = taggedFormat, true
+		}
 		raise(&m.Generation, u.report.GetGeneration())
 		raise(&m.Epoch, u.report.GetEpoch())
 		if changed && (len(uploads) == 0 || time.Since(saved) >= saveEvery) {

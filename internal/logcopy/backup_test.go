@@ -16,7 +16,7 @@ import (
 )
 
 // storePart adds a part with some positions of a log whose atomic batches have two entries, and whose entries are their positions.
-func storePart(t *testing.T, dir string, from, to uint64) {
+func storePart(t *testing.T, dir string, from, to uint64, tags ...uint64) {
 	b := &Backup{Store: blob.Directory(dir)}
 	if of, _, _ := b.find(t.Context()); of == nil {
 		require.NoError(t, b.create(t.Context(), &api.Source{Log: "orders", LogId: 1}))
@@ -24,6 +24,9 @@ func storePart(t *testing.T, dir string, from, to uint64) {
 	_, _, err := b.find(t.Context())
 	require.NoError(t, err)
 	run := &api.Run{Position: from, BatchStart: from, BatchSize: 2, Time: int64(from), SegmentId: 7, AfterSegmentId: 7}
+	if run.Tags = tags; len(tags) > 0 {
+		run.BatchSize |= api.HasTags
+	}
 	for p := from; p < to; p++ {
 		run.Entries = batch.Entries(run.Entries).Append(fmt.Append(nil, p))
 	}
@@ -64,6 +67,34 @@ func TestPartsThatOverlapGiveEachEntryOnceAndNoHalfBatch(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "0123456789"[:to/2*2], entries)
 	}
+}
+
+// Earlier releases refuse a manifest whose format is above 1, and a piece that has no positions.
+func TestABackupShutsEarlierReleasesOutFromItsFirstTagOn(t *testing.T) {
+	dir := t.TempDir()
+	last := func() (format int, beginsWithAnEmptyPiece bool) {
+		b := &Backup{Store: blob.Directory(dir)}
+		_, _, err := b.look(t.Context())
+		require.NoError(t, err)
+		p := b.parts[len(b.parts)-1]
+		object, err := b.Store.GetRange(t.Context(), b.manifest.folder()+p.name(), 0, p.size)
+		require.NoError(t, err)
+		plain, err := decompressor().DecodeAll(object, nil)
+		require.NoError(t, err)
+		return b.manifest.Format, plain[0] == 0
+	}
+	for i, want := range []struct {
+		tags   []uint64
+		format int
+	}{{nil, 1}, {[]uint64{7, 0}, 2}, {nil, 2}} {
+		storePart(t, dir, uint64(2*i), uint64(2*i+2), want.tags...)
+		format, marked := last()
+		require.Equal(t, want.format, format)
+		require.Equal(t, want.tags != nil, marked)
+	}
+	entries, err := readBack(t, dir, 6)
+	require.NoError(t, err)
+	require.Equal(t, "012345", entries)
 }
 
 func TestATimeIsFoundInAnyPart(t *testing.T) {

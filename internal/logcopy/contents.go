@@ -154,7 +154,7 @@ func (b *Backup) readManifest(ctx context.Context, name string) (m manifest, _ e
 		return m, err
 	}
 	switch err := json.Unmarshal(text, &m); {
-	case err == nil && m.Format > backupFormat:
+	case err == nil && m.Format > taggedFormat:
 		return m, refusal("%s has format %d, which needs a later version of this program", b, m.Format)
 	case err != nil || m.Checksum != m.sum() || name != m.folder()+manifestName:
 		return m, refusal("%s is damaged: %s fails its checksum", b, name)

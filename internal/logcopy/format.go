@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -31,6 +32,9 @@ import (
 // A part has the positions from FROM to before TO, and SEGMENT is as in [Place]. It is a series of pieces, each
 // after its length as a varint, in one zstd frame with a checksum. If the backup has recipients, that is encrypted with age.
 //
+// Earlier releases would cut a run with tags in the wrong place. So a part that has tags begins with an empty piece, which they
+// refuse. The manifest then gets format 2, by which they say why. That alone would not do, since it is stored after the part.
+//
 // A store has no compare-and-swap, so only the manifest is ever replaced by something else. Backups of different logs or with different keys have
 // different folders, and two parts with one name have the same entries. Parts may overlap, as when two copiers run at once.
 //
@@ -42,7 +46,8 @@ import (
 // If the part is encrypted, that name ends with a dot and a hash of its age header. The header is random, so it shows without a key whether the size is that of the part which is there now.
 
 const (
-	backupFormat   = 1
+	backupFormat, taggedFormat = 1, 2
+
 	manifestName   = "backup.json"
 	partName       = "%020d-%020d-%016x.part"
 	sizeName       = "%020d-%020d-%016x-%d-bytes"
@@ -139,11 +144,16 @@ var (
 	scratch = sync.Pool{New: func() any { return new(make([]byte, 0, partBytes+2*pieceBytes)) }}
 )
 
+var emptyPiece = []byte{0}
+
 // putPart stores pieces as one object in a folder, after its size.
 func putPart(ctx context.Context, store blob.Store, folder string, as part, pieces []*Piece, recipients []age.Recipient) (err error) {
 	room := scratch.Get().(*[]byte)
 	defer scratch.Put(room)
 	plain := *room
+	if slices.ContainsFunc(pieces, hasTags) {
+		plain = append(plain, emptyPiece...)
+	}
 	for _, p := range pieces {
 		plain = protowire.AppendVarint(plain, uint64(proto.Size(p)))
 		if plain, err = (proto.MarshalOptions{}).MarshalAppend(plain, p); err != nil {
@@ -199,7 +209,7 @@ func decodePart(object []byte, logID uint64, of part, identities []age.Identity)
 		return nil, err
 	}
 	at := Place{Position: of.from}
-	for len(plain) > 0 {
+	for plain = bytes.TrimPrefix(plain, emptyPiece); len(plain) > 0; {
 		encoded, n := protowire.ConsumeBytes(plain)
 		p := new(Piece)
 		if err := cmp.Or(protowire.ParseError(n), proto.Unmarshal(encoded, p)); err != nil {

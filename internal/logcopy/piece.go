@@ -24,6 +24,10 @@ func extent(p *Piece) (from uint64, to Place, ok bool) {
 	return p.Runs[0].Position, Place{endOf(last), last.SegmentId}, true
 }
 
+func hasTags(p *Piece) bool {
+	return slices.ContainsFunc(p.Runs, func(r *api.Run) bool { return len(r.Tags) > 0 })
+}
+
 func endOf(r *api.Run) uint64 {
 	_, count, _ := batch.LeadingEntries(r.Entries)
 	return r.Position + uint64(count)

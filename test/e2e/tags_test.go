@@ -275,8 +275,8 @@ func TestTheEarlierBuildDropsNoTag(t *testing.T) {
 	require.Contains(t, run.of(earlier).fails("log", "copy", "orders", "copy"), "upgrade it")
 	require.Contains(t, run.of(earlier).fails("log", "backup", "orders", "--to", backup), "upgrade it")
 
-	// It passes a backup's tags on, as fields that it does not know.
 	run.ok("log", "backup", "orders", "--to", backup)
-	run.of(earlier).ok("log", "restore", "restored", "--from", backup)
+	require.Contains(t, run.of(earlier).fails("log", "restore", "restored", "--from", backup), "needs a later version")
+	run.ok("log", "restore", "restored", "--from", backup)
 	require.Equal(t, "a\n", run.ok("read", "restored", "--tag", "7"))
 }
