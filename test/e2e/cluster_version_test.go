@@ -14,10 +14,10 @@ import (
 )
 
 // confirmUpgrade raises the cluster version, which must not have risen by itself.
-func (c *cluster) confirmUpgrade(t *testing.T) {
+func (c *cluster) confirmUpgrade(t *testing.T, from version.Version) {
 	t.Helper()
 	c.awaitAllHealthy(t)
-	require.Less(t, must(c.client.Status(bounded(t)))(t).ClusterVersion, uint32(version.Newest))
+	require.EqualValues(t, from, must(c.client.Status(bounded(t)))(t).ClusterVersion)
 	require.EqualValues(t, version.Newest, c.command(t).json("upgrade", "confirm", "--yes")["cluster_version"])
 }
 
@@ -40,7 +40,7 @@ func TestTheClusterVersionRisesOnlyWhenConfirmedWithEveryNodeUp(t *testing.T) {
 		require.True(t, opensToOlderBuilds(p), p.Name)
 	}
 
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, version.V3)
 	c.Kill()
 	for _, p := range c.Nodes() {
 		require.False(t, opensToOlderBuilds(p), p.Name)
@@ -88,7 +88,7 @@ func TestAConfirmationThatIsCutShortSaysThatThereIsNoWayBack(t *testing.T) {
 
 	require.NoError(t, errors.Join(os.RemoveAll(n3.Dir), os.Rename(n3.Dir+".away", n3.Dir)))
 	c.restart(t, n3)
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, version.V3)
 }
 
 // Release 0.2.1 cannot read format 7, and a cluster may go back to it until the upgrade is confirmed.
@@ -108,7 +108,7 @@ func TestAnArchiveGetsTheNewFormatOnlyOnceTheUpgradeIsConfirmed(t *testing.T) {
 	for _, part := range archive("before") {
 		require.Contains(t, part, ".f6.")
 	}
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, version.V3)
 	for _, part := range archive("after") {
 		require.Contains(t, part, ".f7.")
 	}

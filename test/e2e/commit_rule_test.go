@@ -45,7 +45,7 @@ func TestARollingUpgradeGivesLogsTheFourthCopyUnlessTheyChoseWitnesses(t *testin
 	requireRule("early", api.CommitWitnessed)
 	require.Contains(t, run.fails("upgrade", "confirm"), "(early, orders)")
 	require.NotContains(t, run.ok("log", "describe", "orders"), "fourth copy:")
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, versionBeforeUpgrade())
 	deadline := bounded(t)
 	for !strings.Contains(run.ok("log", "describe", "orders"), "fourth copy:") {
 		require.NoError(t, deadline.Err(), "the log has got no holder")

@@ -119,7 +119,7 @@ func TestALogIsCompressedOnlyOnceTheUpgradeIsConfirmed(t *testing.T) {
 		c.awaitAllHealthy(t)
 	}
 	require.Contains(t, run.fails("log", "create", "early", "--compress", "zstd"), "upgrade confirm")
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, versionBeforeUpgrade())
 	run.ok("swap", "shipments", "--compress", "zstd")
 	want = appendShipments(t, log, want)
 	require.Greater(t, run.json("log", "describe", "shipments")["compression_ratio"], 4.0)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 )
 
@@ -235,7 +236,7 @@ func TestTagsWaitForTheUpgradeToBeConfirmed(t *testing.T) {
 	t.Parallel()
 	c := start(t, localcluster.Config{Nodes: 3, NodeArgs: []string{"--initial-cluster-version", "4"}})
 	requireNoTags(t, c)
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, version.V4)
 	for _, node := range c.Nodes() {
 		must(at(t, node).Log("orders").AppendBatch(bounded(t), client.Batch{Entries: [][]byte{[]byte(node.Name)}, Tags: []uint64{7}}))(t)
 	}

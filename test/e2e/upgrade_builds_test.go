@@ -55,7 +55,7 @@ func TestAColdUpgradeKeepsEverything(t *testing.T) {
 	replicas.start(t, current)
 	run := c.command(t).of(current)
 	s.check(run, replicas)
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, versionBeforeUpgrade())
 	c.Kill()
 	for _, p := range c.Nodes() {
 		requireEnds(t, p, old, "it has format 11")
@@ -169,7 +169,7 @@ func upgradeAndUndo(t *testing.T, nodes int) {
 	}
 
 	finish := s.Database.startLoad(t, replicas)
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, versionBeforeUpgrade())
 	c.command(t).ok("db", "upgrade", "config", "--yes")
 	for _, protocol := range storedProtocols {
 		run.ok("swap", "busy-"+protocol, "--to", protocol, "--yes")
@@ -194,7 +194,7 @@ func TestAnOlderBuildIsRefusedOnceTheUpgradeIsConfirmed(t *testing.T) {
 	c.passThroughPrevious(t)
 	c.install(current)
 	c.restart(t, c.Nodes()...)
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, versionBeforeUpgrade())
 
 	run.ok("metadata", "backup", backupIn(c))
 	require.Contains(t, run.of(old).fails("metadata", "restore", backupIn(c), "--name", "n1", "--dir", t.TempDir()), "format")
@@ -235,7 +235,7 @@ func TestAnOlderBuildIsRefusedByAnOwnEtcdsRecords(t *testing.T) {
 	c.passThroughPrevious(t)
 	c.install(localtest.Binary(t))
 	c.restart(t, c.Nodes()...)
-	c.confirmUpgrade(t)
+	c.confirmUpgrade(t, versionBeforeUpgrade())
 	c.Kill()
 	require.NoError(t, c.Node("n3").Wipe())
 	why := `has format "6"`

@@ -30,6 +30,14 @@ func previousBuild(t *testing.T) string {
 
 func earlierBuildIsTooOld() bool { return version.Version(*earlierVersion) < version.Oldest }
 
+// versionBeforeUpgrade is the one that this build first meets. Without -upgrade-from, it stands in for the last release.
+func versionBeforeUpgrade() version.Version {
+	if *upgradeFrom == "" {
+		return version.V4
+	}
+	return max(version.Version(*earlierVersion), version.Oldest)
+}
+
 // confirmWithPrevious raises the version of a cluster whose nodes all run the previous release.
 func (c *cluster) confirmWithPrevious(t *testing.T) {
 	t.Helper()

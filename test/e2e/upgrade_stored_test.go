@@ -34,10 +34,11 @@ const (
 	storedFile    = "stored.json"
 )
 
-// These releases stored at the cluster versions 3 and 4, which this build opens as they are.
+// These releases stored at the cluster versions 3, 4 and 5, which this build opens as they are.
 const (
 	previousRelease = "fcf9d654"
 	latestRelease   = "94f429be"
+	thisRelease     = "0.3.0"
 )
 
 // claimStoredDir returns an empty directory, once no other run of these tests has the archive's path or the ports.
@@ -85,7 +86,7 @@ func unpackStored(t *testing.T, build string) string {
 		packed := bytes.NewReader(must(os.ReadFile(storedBy(name)))(t))
 		runTar(t, must(xz.NewReader(packed))(t), "-xf", "-", "-C", dir)
 	}
-	if unpack(build); build == previousRelease || build == latestRelease {
+	if unpack(build); build == previousRelease || build == latestRelease || build == thisRelease {
 		return dir
 	}
 	before, address := digestsOf(t, dir), fmt.Sprint("127.0.0.1:", storedPort)
