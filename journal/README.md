@@ -820,6 +820,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [A log that goes on as its restore ends is recorded as deleted](bugs/live-log-recorded-as-deleted.md) | Found by the simulator, an outage | Fixed |
 | [A restore asks about a clone, though its backup leads to the segment that the disk last saw](bugs/backup-detached-from-idle-record.md) | Found by the simulator, a needless question | Fixed |
 | [A node that keeps failing to start uses up its memo](bugs/failed-starts-use-up-memo.md) | Found by a model testing the core, a stall | Fixed |
+| [An earlier release restores too little of a backup with tags](bugs/old-restore-cuts-tagged-backup.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
 | [The work on 0.3.0 took cluster version 4 for its own](bugs/version-4-taken-twice.md) | Found by a review by a model, a broken upgrade | Fixed |
 | [`accept-loss` gives up a whole open segment of `striped`](bugs/loss-drops-striped-segment.md) | Found by a review by a model, a loss | Fixed |
 | [One clock that is behind has archived segments deleted at once](bugs/notice-dated-by-wrong-clock.md) | Found by a model testing the core, a broken promise | Fixed |
