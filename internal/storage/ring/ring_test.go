@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -390,6 +391,21 @@ func FuzzScan(f *testing.F) {
 		})
 		if err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestARingAnswersForAnIncarnationThroughALoopOfStarts(t *testing.T) {
+	if knownbug.Open(t, "restarts-blank-the-ring", "an intact copy counts as damaged") {
+		return
+	}
+	run(t, func(r *rig) {
+		r.mustHold(7, 0, 3)
+		for range 2 * maxIncarnations {
+			r.restartOn(r.disk)
+		}
+		if r.inspect(7, 1).Damaged {
+			r.Error("an intact copy counts as damaged")
 		}
 	})
 }
