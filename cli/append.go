@@ -80,6 +80,7 @@ Its "tag" is stored too, and its other fields are not. --json changes only the o
 		var options []client.WriterOption
 		if *name != "" {
 			options = append(options, client.Named(*name, *sequence))
+			a.firstToken = sequence
 		} else if cmd.Flags().Changed("writer") { // A script with an unset variable would run again, and land twice.
 			return withHelpHint(cmd, errors.New("--writer needs a name"))
 		} else if cmd.Flags().Changed("sequence") {
@@ -118,6 +119,7 @@ type appender struct {
 	flags             *clientFlags
 	log               *client.Log
 	writer            *client.Writer
+	firstToken        *uint64 // nil unless the writer is named
 	expectTail        *uint64 // of the first line
 	fence, generation uint64
 	atomic            bool
@@ -182,7 +184,7 @@ func (a *appender) run(ctx context.Context, stdin io.Reader, stdout io.Writer) e
 				return sendErr
 			}
 			if err := a.await(ctx, r, out); err != nil {
-				return a.blame(line, err)
+				return a.blame(line, a.unlessResumed(ctx, line, err))
 			}
 			line += r.entries
 		}
@@ -279,6 +281,21 @@ func (a *appender) print(out io.Writer, r *receipt) error {
 		}
 	}
 	return nil
+}
+
+// unlessResumed explains a refusal that a named writer's token has kept from a stop which has ended.
+// That answer is final, so the rest of the input must go on under the tokens after it.
+func (a *appender) unlessResumed(ctx context.Context, line int, refusal error) error {
+	if a.firstToken == nil || !errors.Is(refusal, client.ErrFenced) || api.AsError(refusal).Value != api.StopFence {
+		return refusal
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.flags.timeout)
+	defer cancel()
+	if now, err := a.log.Bounds(ctx); err != nil || now.Fence == api.StopFence {
+		return refusal
+	}
+	return api.Errorf(api.Error_FENCED, "this was refused while the log was stopped, which used up its token; the log has gone on since, "+
+		"so run the command with the input from line %d on, and with --sequence %d", line, *a.firstToken+uint64(line))
 }
 
 // blame says which line failed, and what is known of it and of those behind it.

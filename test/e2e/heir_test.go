@@ -175,3 +175,24 @@ func dialWith(t *testing.T, endpoints []string, options ...client.Option) *clien
 	t.Cleanup(func() { c.Close() })
 	return c
 }
+
+func TestAnImportThatMetAStopIsToldHowToGoOnAfterIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, small)
+	run, log, args := c.command(t), c.createLog(t, "orders", nil), []string{"append", "orders", "--writer", "import"}
+	run.stdin = "a\n"
+	run.ok(args...)
+	must(log.Stop(bounded(t)))(t)
+	run.stdin = "a\nb\nc\n"
+	_, said, _ := run.run(args)
+	require.Contains(t, said, "the log is stopped")
+
+	run.ok("log", "reset-fence", "orders", "--yes")
+	_, said, _ = run.run(args)
+	require.Contains(t, said, "from line 2 on, and with --sequence 2")
+	run.stdin = "b\nc\n"
+	for range 2 { // The advice, too, may be repeated.
+		require.Equal(t, "1\n2\n", run.ok(append(args, "--sequence", "2")...))
+	}
+	require.Equal(t, []string{"a", "b", "c"}, readAll(t, log))
+}
