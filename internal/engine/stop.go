@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"regexp"
+	"time"
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
@@ -41,9 +43,9 @@ func (l Log) PrepareReset(t *loop.Task, heir *chain.Heir) (records bool, _ error
 // A Reset is a request to end a generation of the fence.
 type Reset struct {
 	Generation uint64
-	// Stops is set if the next generation is to be stopped. Only then may there be an Heir.
-	Stops bool
-	Heir  chain.Heir
+	// Resumes is set unless the next generation is to be stopped. Only a stop may have an Heir.
+	Resumes bool
+	Heir    chain.Heir
 }
 
 var errStopMoved = errors.New("the record of the stop has changed since the tail check")
@@ -65,7 +67,7 @@ func (l Log) RecordReset(t *loop.Task, r Reset) (generation uint64, hasHeir bool
 		hasHeir = stopped && r.Heir != (chain.Heir{}) && tail.Generation == r.Generation+1
 		if stopped {
 			after.Generation = tail.Generation
-		} else if !r.Stops {
+		} else if r.Resumes || tail.Generation > before.Generation {
 			after.Generation, after.Heir = 0, chain.Heir{}
 		}
 		if hasHeir {
@@ -89,6 +91,28 @@ func (l Log) RecordReset(t *loop.Task, r Reset) (generation uint64, hasHeir bool
 		}
 		return tail.Generation, hasHeir, err
 	}
+}
+
+// mendAfter leaves the record to the caller of the reset first.
+const mendAfter = time.Second
+
+// mendStop has the sequencer's node finish a reset whose caller or gateway has gone away before the
+// record was written. It also records a stop from before cluster version 5.
+func (e *Engine) mendStop(log *virtuallog.Log) {
+	differs := func() bool {
+		own := e.Sequencers.Sequencer(log)
+		return own != nil && !log.Deleted && own.StopDiffers() && e.Store.ClusterVersion() >= version.V5
+	}
+	if !differs() || e.mending[log] {
+		return
+	}
+	e.mending[log] = true
+	e.Go(func(t *loop.Task) {
+		defer delete(e.mending, log)
+		for t.Sleep(mendAfter); differs(); t.Sleep(mendAfter) {
+			_, _, _ = Log{e, log}.RecordReset(t, Reset{}) // If it fails, the two still differ.
+		}
+	})
 }
 
 // heirCursor matches the cursors by which a promotion records the heir below cluster version 5.

@@ -9,6 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 	"github.com/switchyard-log/switchyard/internal/cluster/version"
+	"github.com/switchyard-log/switchyard/internal/meta/chain"
 )
 
 // A stopped source may have several standbys, and only its heir may take its place. The source
@@ -31,7 +32,8 @@ type claim struct {
 	byCursor bool
 }
 
-// newClaim fails if the source cannot be stopped, or a cursor names another heir.
+// newClaim fails if the source cannot be stopped, or has another heir. That comes before any
+// copying, whose failure would hide it.
 func newClaim(ctx context.Context, source *Log, standby string, b *api.TailResponse) (*claim, error) {
 	v, err := source.clusterVersion(ctx)
 	if err != nil {
@@ -40,7 +42,18 @@ func newClaim(ctx context.Context, source *Log, standby string, b *api.TailRespo
 		return nil, refusal("%s: to stop a log takes cluster version 4: upgrade every node there, and run 'switchyard upgrade confirm'", source)
 	}
 	c := &claim{source, &api.Heir{ClusterId: b.ClusterId, Log: standby, LogId: b.LogId}, len(b.AncestorIds) > 0, v < version.V5}
-	return c, c.refuseRival(ctx)
+	if err := c.refuseRival(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, source.timeout)
+	defer cancel()
+	outline, err := source.log.Outline(ctx)
+	if err != nil {
+		return nil, source.explain(err)
+	} else if err := (chain.Stop{Heir: chain.HeirOf(outline.Stop.GetHeir())}).Admits(chain.HeirOf(c.heir)); err != nil {
+		return nil, c.lostToRecord(err)
+	}
+	return c, nil
 }
 
 // try fails if the caller is no admin of the source, or if a source that still runs has no room for
@@ -69,7 +82,7 @@ func (c *claim) stop(ctx context.Context) (uint64, error) {
 	}
 	tail, err := c.source.log.StopFor(ctx, heir)
 	if errors.Is(err, client.ErrSuperseded) {
-		return 0, c.lost(api.AsError(err).Message, "log reset-fence "+c.source.Name+" --yes")
+		return 0, c.lostToRecord(err)
 	}
 	return tail, c.source.explain(err)
 }
@@ -106,6 +119,10 @@ func (c *claim) refuseRival(ctx context.Context) error {
 		}
 	}
 	return c.source.explain(err)
+}
+
+func (c *claim) lostToRecord(refusal error) error {
+	return c.lost(api.AsError(refusal).Message, "log reset-fence "+c.source.Name+" --yes")
 }
 
 // lost is the error for a claim that has a rival, given the command that forgets the rival.

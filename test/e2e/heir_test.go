@@ -42,11 +42,9 @@ func TestAStopAndItsHeirOutliveAnAcceptedLoss(t *testing.T) {
 	source, west, north := c.client.Log("orders"), c.client.Log("west"), c.client.Log("north")
 	run := command{t: t, endpoints: c.Endpoints()[:3]}
 	require.NoError(t, c.client.CreateLog(bounded(t), "orders", &api.Layout{Replicas: 1, Nodes: []string{"n4"}, Pin: new(true)}, client.Confirmed))
-	for _, standby := range []string{"west", "north"} {
-		bounds := must(source.Bounds(bounded(t)))(t)
-		of := &api.Source{ClusterId: bounds.ClusterId, Log: "orders", LogId: bounds.LogId, Follows: true}
-		require.NoError(t, c.client.CreateStandby(bounded(t), standby, of, &api.Layout{Nodes: []string{"n1", "n2", "n3"}}))
-	}
+	requireAppend(t, source, "first", 0)
+	keepStandby(t, run, west, 1, "--nodes", "n1,n2,n3")
+	keepStandby(t, run, north, 1, "--nodes", "n1,n2,n3")
 	run.ok("log", "promote", "west", "--yes")
 
 	c.Node("n4").Kill()

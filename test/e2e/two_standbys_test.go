@@ -40,7 +40,15 @@ func TestOnlyOneStandbyTakesItsSourcesPlace(t *testing.T) {
 
 func TestOfStandbysThatArePromotedAtOnceAtMostOneIs(t *testing.T) {
 	t.Parallel()
-	c := start(t, small)
+	promoteAtOnce(t, start(t, small))
+}
+
+func TestOfStandbysThatSetTheirCursorsAtOnceAtMostOneIsPromoted(t *testing.T) {
+	t.Parallel()
+	promoteAtOnce(t, start(t, beforeHeirs))
+}
+
+func promoteAtOnce(t *testing.T, c *cluster) {
 	run, names := c.command(t), []string{"west", "north", "south"}
 	c.createLog(t, "orders", nil, "first")
 	for _, name := range names {

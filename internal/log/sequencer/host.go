@@ -49,6 +49,8 @@ type Host struct {
 	MinCompressed int
 	// OnWake is called when a dormant sequencer wakes or closes.
 	OnWake func(*virtuallog.Log)
+	// OnStopDiffers, if set, is called after each commit while [Sequencer.StopDiffers].
+	OnStopDiffers func(*virtuallog.Log)
 	// OnTransition, if set, is told of each change of a sequencer's state.
 	OnTransition func(Transition)
 }

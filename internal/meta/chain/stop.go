@@ -25,6 +25,9 @@ type Heir struct {
 	ID uint64 `json:"id,omitempty"`
 }
 
+// HeirOf returns the heir that a message names, or none for nil.
+func HeirOf(h *api.Heir) Heir { return Heir{h.GetClusterId(), h.GetLog(), h.GetLogId()} }
+
 // InForce reports whether the log is stopped.
 func (s Stop) InForce() bool { return s.Generation != 0 }
 

@@ -13,12 +13,12 @@ import (
 
 // ResetFence implements [api.LogServer].
 func (s *Server) ResetFence(ctx context.Context, req *api.ResetFenceRequest) (*api.ResetFenceResponse, error) {
-	reset := engine.Reset{Generation: req.Generation, Stops: req.Fence == api.StopFence}
+	reset := engine.Reset{Generation: req.Generation, Resumes: req.Fence != api.StopFence, Heir: chain.HeirOf(req.Heir)}
 	var heir *chain.Heir
-	if h := req.Heir; h != nil && !reset.Stops {
+	if req.Heir != nil && reset.Resumes {
 		return nil, api.Errorf(api.Error_INVALID, "only a stop has an heir")
-	} else if h != nil {
-		reset.Heir, heir = chain.Heir{Cluster: h.ClusterId, Log: h.Log, ID: h.LogId}, &reset.Heir
+	} else if req.Heir != nil {
+		heir = &reset.Heir
 	}
 	err := s.whenReady(ctx, metastore.NewGeneration, req.Log, req.Attempt, func(t *loop.Task) error {
 		log, err := s.findPinned(t, ref(req))
