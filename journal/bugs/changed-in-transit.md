@@ -24,4 +24,16 @@ A model testing faults from the field found it: a wrong answer, and with a secon
   - Gating the stamps on the cluster version, or negotiating. The mesh's connections go one way, and an earlier sender hangs up if it hears anything. But earlier receivers drop a frame of no kind, so a stamp has that form and needs neither.
   - One checksum behind each frame. A changed length would leave the receiver waiting for up to 160 MB on a quiet lane, so the lengths have their own, ahead of them.
 - **Tests.** `TestNoEntryIsAcknowledgedByReplicasThatGotItChanged`, `TestAHolderKeepsNoBatchThatItGotChanged` and `TestBytesThatChangeOnAnyHopReachNoDiskAndNoReader` in `test/sim`, `TestABatchThatWasStoredWrongIsNeverServedAndCanBeMended` in package disk, and `TestAFrameThatChangesOnItsWayEndsTheConnectionAndIsNotDelivered` in package mesh. `TestAnEntryThatChangesBetweenAClientAndItsNodeIsSentAgain` in `test/e2e`, the direct transport's vectors, and the tests of package summed cover the other links.
-- **Cost.** A directory has four more bytes, which earlier releases take for padding. A lookup in a large batch that an earlier release stored reads all of it, which is up to 1 MiB in place of 40 KiB. A frame has 21 more bytes, with TLS too.
+- **Cost.** A directory has four more bytes, which earlier releases take for padding. A lookup in a large batch that an earlier release stored reads all of it, which is up to 1 MiB in place of 40 KiB. A frame has 21 more bytes, with TLS too, and a message of the direct transport 6 without it.
+
+  Three runs of each build, in turn, on three cores of a busy AMD EPYC machine:
+
+  | Benchmark | Before | After |
+  |---|--:|--:|
+  | `BenchmarkEncode` of package disk: a batch of 100 KB, off the loop | 30 to 33 µs | 36 to 38 µs |
+  | `BenchmarkCall` of package mesh, with no payload | 29 to 31 µs | 30 to 34 µs |
+  | The same with 8 KiB | 39 to 40 µs | 42 to 44 µs |
+  | The same with 128 KiB | 323 to 413 µs | 321 to 397 µs |
+
+  So one pass of CRC32C takes about 65 ns for each KB, which at 150,000 appends of 1 KB a second is 1% of a core. By counting, an append now has about fifteen more passes across the cluster: 15% of one core in all.
+  Only a replica's or a holder's check and the stamps of frames under 8 KiB are on a loop. The whole path was not measured at that rate, nor were the direct transport's stamps and etcd's links.
