@@ -28,7 +28,11 @@ func loadConfig(ctx context.Context) (aws.Config, error) {
 }
 
 // renewed provides the credentials that the SDK would find now.
-type renewed struct{ latest atomic.Pointer[source] }
+type renewed struct {
+	latest atomic.Pointer[source]
+	// origin is where credentials were first found.
+	origin atomic.Pointer[string]
+}
 
 type source struct {
 	aws.CredentialsProvider
@@ -42,17 +46,22 @@ func renewing(first aws.CredentialsProvider) *renewed {
 	return r
 }
 
-// Retrieve keeps to the source that it has unless the new one works, since a file may be half written.
+// Retrieve keeps to the source that it has unless the new one works, and has the same origin. While a
+// file is being replaced, the SDK may go on to another principal's credentials, such as the machine's role.
 func (r *renewed) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	old := r.latest.Load()
 	have, err := old.Retrieve(ctx)
+	if err == nil {
+		r.origin.CompareAndSwap(nil, new(have.Source))
+	}
 	age := time.Since(old.sought)
 	due := age >= rereadAfter && (err != nil || strings.HasPrefix(have.Source, "SharedConfigCredentials")) || age >= refetchAfter && !have.CanExpire
 	if !due || !r.latest.CompareAndSwap(old, &source{old.CredentialsProvider, time.Now()}) {
 		return have, err
 	}
 	if cfg, failure := loadConfig(ctx); failure == nil {
-		if found, failure := cfg.Credentials.Retrieve(ctx); failure == nil {
+		found, failure := cfg.Credentials.Retrieve(ctx)
+		if origin := r.origin.Load(); failure == nil && (origin == nil || *origin == found.Source) {
 			r.latest.Store(&source{cfg.Credentials, time.Now()})
 			return found, nil
 		}

@@ -17,7 +17,7 @@ func TestAnOpenBucketTakesARotatedKey(t *testing.T) {
 		t.Setenv("AWS_"+name, "")
 	}
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	t.Setenv("AWS_CONFIG_FILE", file+".none")
+	t.Setenv("AWS_CONFIG_FILE", file+".config")
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
 	synctest.Test(t, func(t *testing.T) {
 		write := func(text string) { require.NoError(t, os.WriteFile(file, []byte("[default]\n"+text), 0o600)) }
@@ -33,6 +33,10 @@ func TestAnOpenBucketTakesARotatedKey(t *testing.T) {
 		require.Equal(t, "old", keyInAWhile())
 		write("aws_access_key_id = ne")
 		require.Equal(t, "old", keyInAWhile(), "the file is half written")
+		write("")
+		require.NoError(t, os.WriteFile(file+".config", []byte("[default]\naws_access_key_id = other\naws_secret_access_key = secret\n"), 0o600))
+		require.Equal(t, "old", keyInAWhile(), "the file is empty, and the SDK finds another principal's key")
+		require.NoError(t, os.Remove(file+".config"))
 		write("aws_access_key_id = new\naws_secret_access_key = secret\n")
 		require.Equal(t, "new", keyInAWhile())
 	})
