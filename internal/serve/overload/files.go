@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"math"
 	"net"
 	"slices"
@@ -33,35 +34,52 @@ func (c *Connections) recount() {
 // KeepFiles closes connections whenever the node needs their descriptors, until ctx ends.
 func (c *Connections) KeepFiles(ctx context.Context, logger *slog.Logger) {
 	for pause := lookEvery; sleep.For(ctx, pause); {
-		free := c.most + c.ownFiles - c.openFiles()
-		if pause = lookEvery; free < 2*c.ownFiles {
-			pause = recountEvery
+		if pause = lookEvery; c.openFiles() < c.mostWithSpares {
+			continue
 		}
-		if free < c.ownFiles/2-placesForStrangers {
-			victims := c.newest(c.ownFiles/2 - free)
-			for _, conn := range victims {
-				conn.Evict()
-			}
-			if len(victims) > 0 {
-				logger.Warn("the node is short of descriptors, so its newest clients' connections were closed: raise its limit on open files", "connections", len(victims))
-			}
+		pause = recountEvery
+		victims := c.excess()
+		for _, conn := range victims {
+			conn.dismiss()
+		}
+		if len(victims) > 0 {
+			logger.Warn("the node is short of descriptors, so its newest clients' connections were closed: raise its limit on open files", "connections", len(victims))
 		}
 	}
 }
 
-// newest chooses so many connections, spares first. It leaves the oldest few, so that probes and operators still get through.
-func (c *Connections) newest(count int) []*Conn {
-	conns := c.list()
+// excess returns the connections that the node no longer has room for: spares first, and then the newest.
+// That room leaves out the places for strangers, by which probes and operators get in.
+func (c *Connections) excess() (victims []*Conn) {
+	const tolerated = placesForStrangers / 2 // Otherwise each file that the node opens would cost a client.
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	over := func() (all, admitted int) {
+		c.recount()
+		if all = len(c.open) - c.allowed(c.most); c.maxStrangers > 0 {
+			admitted = all - c.strangers.Len() + placesForStrangers
+		}
+		return all, admitted
+	}
+	if max(over()) <= tolerated {
+		return nil
+	}
+	c.sweep()
 	rank := func(conn *Conn) uint64 {
 		if _, spare := c.spares[conn]; spare {
 			return math.MaxUint64
 		}
 		return conn.number
 	}
-	slices.SortFunc(conns, func(a, b *Conn) int { return cmp.Compare(rank(b), rank(a)) })
-	return conns[:max(0, min(count, len(conns)-leastConnections))]
+	all, admitted := over()
+	for _, conn := range slices.SortedFunc(maps.Values(c.open), func(a, b *Conn) int { return cmp.Compare(rank(b), rank(a)) }) {
+		if known := !conn.stranger.Load(); known && admitted > 0 || all > max(admitted, 0) {
+			if victims, all = append(victims, conn), all-1; known {
+				admitted--
+			}
+		}
+	}
+	return victims
 }
 
 // leastConnections is how many a node takes, however many files it has open itself.

@@ -11,6 +11,12 @@ import (
 )
 
 func TestClientsMakeWayForTheFilesThatTheNodeReallyHasOpen(t *testing.T) {
+	t.Run("in the clear", func(t *testing.T) { makeWay(t, 0) })
+	t.Run("with credentials", func(t *testing.T) { makeWay(t, placesForStrangers) })
+}
+
+// makeWay fills a node with clients, and then has it open more files. So many places must be left for strangers.
+func makeWay(t *testing.T, places int) {
 	const limit, own = 300, 100
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -49,8 +55,11 @@ func TestClientsMakeWayForTheFilesThatTheNodeReallyHasOpen(t *testing.T) {
 	}
 	require.Len(t, served, limit-100-own/2)
 
+	if places > 0 { // Those that are in count as having shown their credentials.
+		c.ExpectCredentials(limit)
+	}
 	onDisk.Store(140)
 	go c.KeepFiles(t.Context(), slog.New(slog.DiscardHandler))
-	require.Eventually(t, func() bool { return c.openFiles() <= limit-own/2 }, time.Minute, time.Millisecond)
-	require.True(t, isOpen(served[0]) && isOpen(served[100]) && !isOpen(served[len(served)-1]), "the newest go first")
+	require.Eventually(t, func() bool { return c.openFiles() <= limit-own/2-places }, time.Minute, time.Millisecond)
+	require.True(t, isOpen(served[0]) && isOpen(served[limit-140-own/2-places-1]) && !isOpen(served[len(served)-1]), "the newest go first")
 }
