@@ -32,8 +32,8 @@ func groupOf(entryBytes int, counts ...int) *group {
 	return g
 }
 
-// The digest is of what 110b5a70 writes, whatever the buffer held before, but for the last field of
-// each directory. Every release takes that field for padding.
+// The digest is of what 0.3.0 writes, whatever the buffer held before. Its directories are four bytes
+// longer than those of earlier releases. 'make upgrade-check' has those releases read them.
 func TestAGroupHasTheBytesOfTheReleasedFormat(t *testing.T) {
 	all := sha256.New()
 	for entryBytes := 0; entryBytes < 1100; entryBytes += 7 {
