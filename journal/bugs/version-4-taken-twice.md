@@ -14,3 +14,4 @@ Found by a review by a model, a broken upgrade. **Fixed.** It was never released
 
 - **What needs no gate.** `94f429be` ignores the ring's file, which stays empty, and the new fields of heartbeats, reports, manifests and sidecars. It refuses the calls for session tickets and for an unfinished removal, which only costs their gain. It takes batches in a request that binds a stream, and does not answer a probe, so a client just makes its spare sooner.
 - **Tests.** `make upgrade-check`, and the directories that `94f429be` stored. The tests of each gate now run at version 4, just below it.
+  The simulator mixes no builds, and its seeds run at the newest version. Once, 200 of them ran at version 4 and passed. Tags and compression had to be taken out of their plans, since that version has neither.
