@@ -53,6 +53,13 @@ func (in *allocations) begin(next *round) {
 
 func newRound() *round { return &round{over: make(chan struct{})} }
 
+// newSmallRound lets the waiting readers finish what they have begun, and little more.
+func newSmallRound() *round {
+	r := newRound()
+	r.bytes.Store(maxUnseen - 8<<20)
+	return r
+}
+
 // Buffers returns the pool from which a gRPC server is to take the memory for what it receives.
 func (c *Connections) Buffers() mem.BufferPool {
 	return buffers{mem.DefaultBufferPool(), &c.allocations}

@@ -102,6 +102,8 @@ func (c *Connections) relieve(ctx context.Context, g *guard, logger *slog.Logger
 		conn.Evict()
 	}
 	logger.Warn("memory is nearly gone, so every connection that held more than an ordinary one was closed", "connections", len(greedy), "used", use.Now, "limit", use.Limit)
+	// A closed connection keeps its memory until its reader notices, and that may be waiting for the guard.
+	c.allocations.begin(newSmallRound())
 	sleep.For(ctx, lookEvery)
 	return collect()
 }

@@ -9,12 +9,18 @@ import (
 	"runtime/debug"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 // The estimate sees only 2 MiB of what the greedy connection holds, as when most belongs to its predecessors' calls.
 func TestAModestConnectionStaysIfClosingAGreedyOneFreesMoreThanWasEstimated(t *testing.T) {
+	requireOnlyGreedyClosed(t, func(_ *Connections, socket net.Conn) { _, _ = io.Copy(io.Discard, socket) })
+}
+
+// requireOnlyGreedyClosed has nearly all memory held until serve returns, as it does once the greedy connection is closed.
+func requireOnlyGreedyClosed(t *testing.T, serve func(*Connections, net.Conn)) {
 	const limit = 512 << 20
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
 	c := New()
@@ -38,11 +44,20 @@ func TestAModestConnectionStaysIfClosingAGreedyOneFreesMoreThanWasEstimated(t *t
 	ctx, stop := context.WithCancel(t.Context())
 	var guarding sync.WaitGroup
 	guarding.Go(func() { c.Guard(ctx, slog.New(slog.DiscardHandler)) })
-	_, _ = io.Copy(io.Discard, socket) // It ends when the guard closes the connection.
+	serve(c, socket)
 	runtime.KeepAlive(held)
 	c.allocations.take(maxUnseen / 2) // Together these return only once the guard has finished its look.
 	c.allocations.take(maxUnseen)
 	stop()
 	guarding.Wait()
 	require.False(t, modest.isClosed())
+}
+
+// The greedy connection's reader is waiting for the guard, and must get to see that it is closed.
+func TestAModestConnectionStaysIfAGreedyOneIsClosedWhileItWaitsForMemory(t *testing.T) {
+	requireOnlyGreedyClosed(t, func(c *Connections, socket net.Conn) {
+		for err := error(nil); err == nil; err = socket.SetDeadline(time.Time{}) { // That fails once it is closed.
+			c.allocations.take(16 << 10)
+		}
+	})
 }
