@@ -119,6 +119,7 @@ func restoreEmptyDisksOfAnOlderEtcd(t *testing.T, oneFirst bool) {
 	eachMember(func(dir string) error { return exec.Command("cp", "-Rp", dir, dir+".copy").Run() })
 	c.createLog(t, "orders", nil, "order 0")
 	awaitInManifests(t, c.Nodes(), `"orders"`)
+	await(t, "n3 has the entry too, or the log would count as deleted", func() bool { return holdsEntry(t, c.Node("n3"), "order 0") })
 	c.Kill()
 	eachMember(func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".copy", dir)) })
 	emptied := c.Nodes()[:2]
