@@ -596,6 +596,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [Over HTTP, `STALE` never has `not_made`](bugs/http-stale-lacks-not-made.md) | A model testing the clients, a wrong answer | Fixed |
 | [Just after a vouch, `db status` asks for another](bugs/db-status-asks-for-a-second-vouch.md) | A model testing the clients, a wrong answer | Fixed |
 | [Java's reader, and two examples, take another history's tail for their own](bugs/position-of-another-history.md) | A model testing the clients, a wrong answer | Fixed |
+| [A node that is short of memory closes a modest client's connection too](bugs/closed-reader-waits-for-guard.md) | The suite, a stall | Fixed |
 | [A node that is cut off gives up entries that the others have](bugs/loss-through-lone-node.md) | Found by the suite, a loss | Fixed |
 | [`accept-loss` advises giving up what a restarting holder has](bugs/loss-while-holder-restarts.md) | Found by the suite, wrong advice | Fixed |
 | [Entries that only a ring has are given up, and not saved](bugs/ring-forgets-given-up-entries.md) | Found by the suite, a loss | Fixed |

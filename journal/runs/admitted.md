@@ -124,7 +124,8 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Seeds 550000008210 and 550000010764.** In each, [a restore waits for an answer](seeds-of-0.3.0.md#on-the-final-build) that the simulated operator does not give. Nobody has judged whether the question was due.
 - **Old failures whose evidence is gone:** 5.5, 5.6 and 5.8.
 - **Seen once, in story 18 of `test/restores`, on a busy machine.** It failed in its last restore, after a log had gone on, apparently in a wait of two minutes. Its message was not kept, and 14 later runs passed.
-- **Seen once, on a swamped machine.** A modest client lost its connection in `TestANodeStaysUnderAGigabyte…`. See also [the leads of the third check](promises-a-third-time.md#leads).
+- **Seen once, in CI.** `TestStories` failed after 157 s, and its message was not kept. [Later runs](../steady-gate.md#failures-and-their-causes) did not repeat it.
+- [The leads of the third check](promises-a-third-time.md#leads).
 - **Seen once, in [the last check](promises-once-more.md).** `busy-blackout` broke B14 by 0.9 s on shared cores. `TestChaos` in `replica` did not resume after a wipe, on four busy cores, and its seed is lost.
   After a swap from five replicas to three, the old segments kept `node retire` waiting. A swap that lost two of five nodes stopped its log, probably as in [this bug](../bugs/successor-lost-in-swap.md).
 - **Seen once, in a draft of a test.** A lone embedded member was closed just after it had first started, and took no write for a minute after its restart.
