@@ -230,6 +230,7 @@ A figure is of the build that it names, and [the manual](../docs/performance.md)
 | [Faults that last](lasting-faults.md) | Service is required while disks are bad and zones are away, and `status` must say so |
 | [Clients under faults](clients-under-faults.md) | The shipped client, through bad links, idleness and the deletion of its log |
 | [Planted bugs](planted-bugs.md) | Which check catches which mistake |
+| [A gate that does not fail by chance](steady-gate.md) | Computing runs first, timed tests get room, and each chance failure is traced |
 | [One scheduler for the tests](test-tiers.md) | Each test runs in its own process, longest first, within a budget of cores, memory and disk |
 | [Fixed seeds, and a sweep](seeds.md) | Seeds with busy loops, and the plan of every seed that has failed |
 | [The databases' tests on a simulated clock](simulated-clock.md) | 166 tests take a tenth of the time, and which stay on real nodes |
@@ -596,7 +597,8 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [Over HTTP, `STALE` never has `not_made`](bugs/http-stale-lacks-not-made.md) | A model testing the clients, a wrong answer | Fixed |
 | [Just after a vouch, `db status` asks for another](bugs/db-status-asks-for-a-second-vouch.md) | A model testing the clients, a wrong answer | Fixed |
 | [Java's reader, and two examples, take another history's tail for their own](bugs/position-of-another-history.md) | A model testing the clients, a wrong answer | Fixed |
-| [A node that is short of memory closes a modest client's connection too](bugs/closed-reader-waits-for-guard.md) | The suite, a stall | Fixed |
+| [A node that is short of memory closes a modest client's connection too](bugs/closed-reader-waits-for-guard.md) | Found by reading, a stall | Fixed |
+| [A greedy client's ended calls keep their memory, so a node closes every connection](bugs/ended-calls-keep-memory.md) | The suite, an overrun of memory | **Open** |
 | [A node that is cut off gives up entries that the others have](bugs/loss-through-lone-node.md) | Found by the suite, a loss | Fixed |
 | [`accept-loss` advises giving up what a restarting holder has](bugs/loss-while-holder-restarts.md) | Found by the suite, wrong advice | Fixed |
 | [Entries that only a ring has are given up, and not saved](bugs/ring-forgets-given-up-entries.md) | Found by the suite, a loss | Fixed |

@@ -1,9 +1,8 @@
 # A node that is short of memory closes a modest client's connection too
 
-Found by the suite, a stall. **Fixed.**
+Found by reading, a stall. **Fixed.**
 
-- **How it showed.** `TestAModestClientKeepsItsConnectionWithTheShippedHeap` failed in a run of CI, and its twin had once before. The node closed one greedy connection, found no memory freed half a second later, and closed all.
-- **Cause.** Readers wait for the guard once they have taken 48 MiB. gRPC frees a closed connection's streams only when its reader notices, and that was waiting for the guard, which was waiting for the memory.
-  The run's log fits this, and a unit test reproduces it. No stack was taken in the run itself.
+- **How it showed.** By reading, while [another failure](ended-calls-keep-memory.md) was being traced. A unit test reproduces it. It has not been seen on real processes.
+- **Cause.** Readers wait for the guard once they have taken 48 MiB. gRPC frees a closed connection's streams only when its reader notices, and that was waiting for the guard. The guard then found no memory freed, and closed every connection.
 - **Fix.** After closing the greedy connections, the guard lets the readers take 8 MiB more.
 - **Test.** `TestAModestConnectionStaysIfAGreedyOneIsClosedWhileItWaitsForMemory`.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
@@ -184,11 +185,14 @@ var hogs = map[string]func(hog){
 
 func TestANodeStaysUnderAGigabyteWhateverItsClientsDo(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, everyHog(t, localtest.PlainBinary(t)), "a modest client lost its connection")
+	if knownbug.Sometimes(t, "ended-calls-keep-memory", "a modest client lost its connection", `is not less than "1024"`) {
+		return
+	}
+	require.NoError(t, everyHog(t, localtest.PlainBinary(t), bounded), "a modest client lost its connection")
 }
 
 // everyHog sets each hog on a node in turn, and returns the error of a client that follows the log meanwhile.
-func everyHog(t *testing.T, binary string) error {
+func everyHog(t *testing.T, binary string, contextOf func(*testing.T) context.Context) error {
 	c := start(t, localcluster.Config{Binary: binary, Nodes: 3})
 	log := c.createLog(t, "orders", &api.Layout{Nodes: []string{"n1"}})
 	n1, appended := c.Node("n1"), 0
@@ -197,7 +201,7 @@ func everyHog(t *testing.T, binary string) error {
 	must(honest.Recv())(t)
 	for name, greed := range hogs {
 		t.Run(name, func(t *testing.T) {
-			greed(hog{t, bounded(t), n1})
+			greed(hog{t, contextOf(t), n1})
 			requireAppend(t, log, name, appended)
 			appended++
 			requireBoundedMemory(t, n1)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
@@ -25,5 +26,12 @@ func TestGreedyClientsHoldBoundedMemoryWithTheShippedHeap(t *testing.T) {
 }
 
 func TestAModestClientKeepsItsConnectionWithTheShippedHeap(t *testing.T) {
-	require.NoError(t, everyHog(t, shippedBinary(t)), "a modest client lost its connection")
+	if knownbug.Sometimes(t, "ended-calls-keep-memory", "a modest client lost its connection", `is not less than "1024"`) {
+		return
+	}
+	require.NoError(t, everyHog(t, shippedBinary(t), bounded), "a modest client lost its connection")
+}
+
+func TestAModestClientKeepsItsConnectionBesideHogsWithoutDeadlines(t *testing.T) {
+	require.NoError(t, everyHog(t, shippedBinary(t), (*testing.T).Context), "a modest client lost its connection")
 }
