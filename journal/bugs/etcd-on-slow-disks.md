@@ -17,3 +17,6 @@ Found later, an outage. **Partly fixed.**
   A backlog grew, and light clients waited up to 11.7 s. That was seen once: with the cores to itself the same seed held, with a longest wait of 9.2 s. The marked test shows only the reads.
 - **Tests.** `TestALogOnEtcdIsReadWithinSecondsWhileEveryDiskIsSlow`, in `test/e2e`, is marked. `TestAReadOutwaitsEverySyncThatCanHoldItUp`, in `internal/meta/etcd`.
 - **Cost.** See the other pages. While most syncs take over 83 ms, compactions take four times as long, and a store without a majority is reported later.
+
+**Milder disks show it too.** With 60 ms added to each sync, logs on `etcd` took 19 to 26 s to serve after a restart of all five nodes, in four runs of four of `94f429be`. Their handovers time out and begin again, and no timeout stretches below 83 ms.
+Having members rest between commits from 10 ms on gave at most 15 s. That is only part of a fix, and is not merged. `TestNodesWhoseSyncsTake60msAnswerRightlyAndRecover` judges only the answers there.
