@@ -199,3 +199,23 @@ func TestAWriterWhoseEveryAnswerTakesSecondsGoesOn(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriterThatFailsIfRefusedStops(t *testing.T) {
+	var refused atomic.Bool
+	f := startFake(t, 1, func(f *fakeCluster) {
+		f.nodes[0].onRequest = func(*api.AppendStreamRequest) error {
+			if refused.Swap(true) {
+				return nil
+			}
+			return api.Errorf(api.Error_REFUSED, "no room").With(1)
+		}
+	})
+	w := f.dial(t).Log("log").NewWriter(Named("w", 0), Independent(), FailIfRefused())
+	defer w.Close()
+	_, err := w.Append(bounded(t), Batch{Entries: [][]byte{[]byte("refused")}})
+	wantError(t, err, ErrRefused)
+	_, err = w.Append(bounded(t), Batch{Entries: [][]byte{[]byte("under its token")}})
+	wantError(t, err, ErrStopped)
+	_, err = w.Resume().Append(bounded(t), Batch{Entries: [][]byte{[]byte("refused")}})
+	must(t, err)
+}

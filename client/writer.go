@@ -50,6 +50,8 @@ type Writer struct {
 	failure error
 	// uncompared is set while a batch that got [ErrAlreadyLanded] may not be the one that landed. The lock guards it.
 	uncompared error
+	// gaveUp is set once a writer with [FailIfRefused] has failed its whole queue. The lock guards it.
+	gaveUp error
 }
 
 // A writer is what a [Writer] shares with those that resume it.
@@ -150,7 +152,7 @@ func Independent() WriterOption {
 }
 
 // FailIfRefused makes a node's refusal final, as at a quota: the writer's batches fail with [ErrRefused],
-// or with [ErrUnknown] if they may have landed, and are not sent again.
+// or with [ErrUnknown] if they may have landed, and are not sent again. The writer then stops, even if it is [Independent].
 //
 // It is off because the caller must then retry and back off. Use it in a proxy whose own callers retry, and may give
 // a batch up while the proxy still holds it. It gains no speed. See journal/bugs/kafka-timeout-repeats-neighbours.md.
@@ -274,6 +276,9 @@ func (w *Writer) offer(b Batch, done func(uint64, error)) (full <-chan struct{},
 	}
 	if w.failure != nil && !w.independent {
 		return nil, w.behind(w.failure)
+	}
+	if w.gaveUp != nil {
+		return nil, w.behind(w.gaveUp)
 	}
 	if w.queue.memory() >= w.limit {
 		return w.nextProgress(), nil
@@ -440,6 +445,9 @@ func (w *writer) afterStream(s *appendStream, why error) time.Duration {
 func (w *writer) failAll(err error) {
 	w.mu.Lock()
 	err = w.uncertainIfNamed(err)
+	if w.failsIfRefused { // A Send that raced with this would take the token of a batch that its caller means to retry.
+		w.newest.gaveUp = err
+	}
 	failed := w.queue.abandon(err, err)
 	if len(failed) > 0 {
 		w.fail(failed[0].err)
