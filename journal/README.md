@@ -46,6 +46,7 @@ A figure is of the build that it names, and [the manual](../docs/performance.md)
 
 **Design**
 
+- Kafka's protocol leaves the gateway three wrong answers: to [a bare offset](bugs/kafka-bare-offset.md), [a very late first batch](bugs/kafka-first-batch-repeats.md), and [records that librdkafka sends anew](bugs/kafka-timeout-repeats-neighbours.md).
 - `fast` [is weaker than `witnessed` in two cases](fourth-copy.md#what-it-keeps), and a reboot beside a dead node [waits for an operator](bugs/restart-beside-dead-node.md) on three nodes.
 
 ## By subject
@@ -867,14 +868,14 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [Go's `Moving` says that a superseded move is done](bugs/moving-forgets-its-move.md) | Two models, a wrong answer | Fixed |
 | [The Python, Rust and Java clients keep something for every log that they have used](bugs/clients-keep-every-log.md) | A model testing the clients, a leak | Fixed |
 | [A writer that began before an upgrade never binds its streams](bugs/busy-writer-never-binds.md) | A model's review, a wrong answer | Fixed |
-| [A Kafka consumer with a bare offset goes on in another history, or in a later log of the name](bugs/kafka-bare-offset.md) | Found by reading, a wrong answer | Fixed |
+| [A Kafka consumer with a bare offset goes on in another history, or in a later log of the name](bugs/kafka-bare-offset.md) | Found by reading, a wrong answer | **Partly fixed** |
 | [After a restore, the Kafka gateway serves records that the log no longer has](bugs/kafka-serves-replaced-records.md) | A model testing the clients, a wrong answer | Fixed |
 | [The Kafka gateway certifies an old offset for a new history](bugs/kafka-commit-enters-next-history.md) | A model testing the clients, a wrong answer | Fixed |
 | [After a switch-over, a Kafka group has no offset, and skips its backlog](bugs/kafka-group-skips-after-switch-over.md) | A model testing the clients, a wrong answer | Fixed |
-| [An idempotent librdkafka producer's records land many times after a long refusal](bugs/kafka-timeout-repeats-neighbours.md) | A model testing the clients, a wrong answer | Fixed |
+| [An idempotent librdkafka producer's records land many times after a long refusal](bugs/kafka-timeout-repeats-neighbours.md) | A model testing the clients, a wrong answer | **Partly fixed** |
 | [A Kafka group is dead after the loss of its log's end is accepted](bugs/kafka-group-dies-at-accepted-loss.md) | A model testing the clients, a stall | Fixed |
 | [After a second restore from the same disks, Kafka's Java consumer waits for ever](bugs/kafka-epoch-falls-at-second-restore.md) | A model testing the clients, a stall | Fixed |
-| [A Kafka producer that the log has forgotten repeats what it had in flight](bugs/kafka-first-batch-repeats.md) | Found by reading, a wrong answer | Fixed |
+| [A Kafka producer that the log has forgotten repeats what it had in flight](bugs/kafka-first-batch-repeats.md) | Found by reading, a wrong answer | **Partly fixed** |
 | [A second standby is promoted, and told that nothing is missing](bugs/second-heir.md) | Models testing the operator's tools and reviewing the design, a wrong answer | Fixed |
 | [`log promote` says that it has stopped nothing, when it has](bugs/promotion-denies-its-stop.md) | A model reviewing the design, a wrong answer | Fixed |
 | [The log after a promoted standby takes a leader that had been shut out](bugs/copy-hands-on-no-fence.md) | A model testing the clients, a wrong answer | Fixed |
