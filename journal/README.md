@@ -875,6 +875,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [An idempotent librdkafka producer's records land many times after a long refusal](bugs/kafka-timeout-repeats-neighbours.md) | A model testing the clients, a wrong answer | **Partly fixed** |
 | [A Kafka group is dead after the loss of its log's end is accepted](bugs/kafka-group-dies-at-accepted-loss.md) | A model testing the clients, a stall | Fixed |
 | [After a second restore from the same disks, Kafka's Java consumer waits for ever](bugs/kafka-epoch-falls-at-second-restore.md) | A model testing the clients, a stall | Fixed |
+| [Clients stay for good at a node that has not heard of their token](bugs/client-stays-at-node-without-its-token.md) | A model testing access, a stall | Fixed |
 | [A Kafka producer that the log has forgotten repeats what it had in flight](bugs/kafka-first-batch-repeats.md) | Found by reading, a wrong answer | **Partly fixed** |
 | [A second standby is promoted, and told that nothing is missing](bugs/second-heir.md) | Models testing the operator's tools and reviewing the design, a wrong answer | Fixed |
 | [`log promote` says that it has stopped nothing, when it has](bugs/promotion-denies-its-stop.md) | A model reviewing the design, a wrong answer | Fixed |

@@ -97,12 +97,12 @@ func TestADatabaseFollowsTheAccessTokensThroughARestore(t *testing.T) {
 		late = c.issue(t, "app", "read:config")
 	}
 	run.start("db", "--log", "config", "--dir", t.TempDir(), "--listen", endpoint, "--certs", filepath.Join(authority, "db1"), "--access-token", own.text)
-	awaitAnswer := func(what string, token accessToken, want codes.Code) {
+	awaitAnswer := func(what string, token accessToken, want codes.Code, words ...string) {
 		await(t, what, func() bool {
 			conn := dialTLS(t, endpoint, c.trust)
 			defer conn.Close()
 			_, err := pb.NewKVClient(conn).Range(token.on(bounded(t)), &pb.RangeRequest{Key: []byte("k"), Serializable: true})
-			return status.Code(err) == want
+			return status.Code(err) == want && strings.Contains(fmt.Sprint(err), strings.Join(words, " "))
 		})
 	}
 	awaitAnswer("the database listens", late, codes.OK)
@@ -119,7 +119,7 @@ func TestADatabaseFollowsTheAccessTokensThroughARestore(t *testing.T) {
 	}
 	asNode("access", "confirm", own.id)
 	awaitAnswer("a token that the backup lacks, and nobody can revoke, is refused", late, codes.Unauthenticated)
-	awaitAnswer("one that it has is disabled", early, codes.ResourceExhausted)
+	awaitAnswer("one that it has is disabled", early, codes.Unavailable, "is disabled")
 	confirmTheRest(asNode)
 	awaitAnswer("one that is confirmed is good again", early, codes.OK)
 	awaitAnswer("one that was revoked after the backup is not", withdrawn, codes.Unauthenticated)

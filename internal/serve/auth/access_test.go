@@ -51,9 +51,9 @@ func TestAKeyringThatIsBehindNeverCallsAGoodTokenWrong(t *testing.T) {
 		return api.AsError(err).GetCode()
 	}
 
-	assert.Equal(t, api.Error_REFUSED, code(&behind, text), "before it has heard anything")
+	assert.Equal(t, api.Error_UNKNOWN, code(&behind, text), "before it has heard anything")
 	behind.Update("ours", 6, nil)
-	assert.Equal(t, api.Error_REFUSED, code(&behind, text))
+	assert.Equal(t, api.Error_UNKNOWN, code(&behind, text))
 	behind.Update("ours", 7, []*api.AccessToken{token})
 	caller, err := behind.Authenticate("Bearer " + text)
 	require.NoError(t, err)

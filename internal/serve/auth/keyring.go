@@ -48,17 +48,21 @@ var (
 	errMalformed    = api.Errorf(api.Error_UNAUTHENTICATED, "that is not an access token: one begins with %s_", textPrefix)
 	errOtherCluster = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is for another cluster")
 	errWrong        = api.Errorf(api.Error_UNAUTHENTICATED, "the access token is not known here; one that has expired or been revoked is deleted a minute later")
-	errBehind       = api.Errorf(api.Error_REFUSED, "this node has not yet heard of the access token from the metadata store; try again")
-	// A client stays at a node that says REFUSED, and leaves one that says UNKNOWN.
+)
+
+// Whatever may be only this process's ignorance is UNKNOWN, since another may well take the token.
+// Clients leave a node that says so, and stay at one that says REFUSED.
+var (
+	errBehind    = api.Errorf(api.Error_UNKNOWN, "this node has not yet heard of the access token from the metadata store; try again, or ask another")
 	errSuspended = api.Errorf(api.Error_UNKNOWN, "this process is out of touch with the metadata store and with most nodes, and so would not hear of a revocation: "+
 		"ask another, or run 'switchyard status --as-node CERTS'")
 )
 
 // cannotTell reports whether a refusal says only that this process lacks news, so that another may well take the token.
-func cannotTell(err error) bool { return err == error(errBehind) || err == error(errSuspended) }
+func cannotTell(err error) bool { return api.AsError(err).GetCode() == api.Error_UNKNOWN }
 
 // ErrTimeInDoubt refuses what depends on which of the nodes' clocks is right.
-var ErrTimeInDoubt = api.Errorf(api.Error_REFUSED, "the nodes' clocks do not agree on when an access token expires: try again, or set the clocks, or start the nodes that are down")
+var ErrTimeInDoubt = api.Errorf(api.Error_UNKNOWN, "the nodes' clocks do not agree on when an access token expires: try again, or set the clocks, or start the nodes that are down")
 
 // A Keyring is what one process knows of a cluster's access tokens. The zero
 // value knows nothing yet. It is safe for concurrent use.
@@ -174,7 +178,8 @@ func (k *Keyring) update(cluster string, revision int64, tokens []*api.AccessTok
 		} else if token.Disabled && !found.revoked {
 			found.disabled = true
 			// The refusal is worth a retry, so that services which are running outlast the restore.
-			k.end(&found, api.Errorf(api.Error_REFUSED, "access token %s comes from a backup, and is disabled until an operator runs 'switchyard access confirm'", token.Id))
+			// And this process may have missed the confirmation.
+			k.end(&found, api.Errorf(api.Error_UNKNOWN, "access token %s comes from a backup, and is disabled until an operator runs 'switchyard access confirm'", token.Id))
 		}
 		k.keys[token.Digest] = found
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/serve/auth"
 )
 
-var errStarting = api.Errorf(api.Error_REFUSED, "this node is starting, and has not yet found its cluster")
+var errStarting = api.Errorf(api.Error_UNKNOWN, "this node is starting, and has not yet found its cluster")
 
 // starting is errStarting for a call.
 func (s *Site) starting() error {

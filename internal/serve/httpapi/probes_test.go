@@ -3,7 +3,9 @@ package httpapi_test
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/serve/admission"
+	"github.com/switchyard-log/switchyard/internal/serve/httpapi"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
 	"github.com/switchyard-log/switchyard/node"
@@ -115,4 +119,12 @@ func TestANodeThatReachesNoOtherIsAliveButNotReady(t *testing.T) {
 	sites["n1"].fails(t, "/readyz", "reaches no other")
 	sites["n1"].fails(t, "/healthz", "has needed a new segment")
 	sites["n1"].passes(t, "/livez")
+}
+
+// A balancer tries another node after 503, and not after 429.
+func TestANodeThatIsStartingSendsCallersElsewhere(t *testing.T) {
+	site, answer := httpapi.New(httpapi.Config{Gate: new(admission.Gate), Logger: slog.New(slog.DiscardHandler)}), httptest.NewRecorder()
+	site.Server().Handler.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "http://localhost/v1/logs", nil))
+	require.Equal(t, http.StatusServiceUnavailable, answer.Code)
+	require.Contains(t, answer.Body.String(), "is starting")
 }
