@@ -31,7 +31,7 @@ func (c *connection) commit(ctx context.Context, r *kmsg.OffsetCommitRequest) km
 	for _, t := range r.Topics {
 		topic := kmsg.OffsetCommitResponseTopic{Topic: t.Topic}
 		for _, asked := range t.Partitions {
-			o, err := c.describeOffset(ctx, r.Group, t.Topic, asked)
+			o, err := c.describeOffset(ctx, r, t.Topic, asked)
 			if err == nil {
 				offsets[t.Topic] = o
 			}
@@ -51,6 +51,9 @@ func (c *connection) commit(ctx context.Context, r *kmsg.OffsetCommitRequest) km
 		return g.check(r.MemberID, r.Generation)
 	}))
 	for _, t := range out.Topics {
+		if o := offsets[t.Topic]; stored == 0 && o.SegmentID != 0 {
+			c.histories[t.Topic] = o.Epoch
+		}
 		for i := range t.Partitions {
 			if p := &t.Partitions[i]; p.ErrorCode == 0 && stored == 0 && c.HoldTrims {
 				p.ErrorCode = c.code(t.Topic, holdTrims(ctx, c.log(t.Topic), r.Group, offsets[t.Topic]))
@@ -62,7 +65,7 @@ func (c *connection) commit(ctx context.Context, r *kmsg.OffsetCommitRequest) km
 	return out
 }
 
-func (c *connection) describeOffset(ctx context.Context, group, topic string, asked kmsg.OffsetCommitRequestTopicPartition) (offset, error) {
+func (c *connection) describeOffset(ctx context.Context, r *kmsg.OffsetCommitRequest, topic string, asked kmsg.OffsetCommitRequestTopicPartition) (offset, error) {
 	log, bounds, err := c.bounds(ctx, topic, asked.Partition, anyEpoch)
 	if err != nil {
 		return offset{}, err
@@ -81,26 +84,36 @@ func (c *connection) describeOffset(ctx context.Context, group, topic string, as
 	case asked.Offset > int64(bounds.Tail):
 		return o, refuse(kerr.OffsetOutOfRange, "offset %d is beyond the log's end, so it was not read there", asked.Offset)
 	case asked.LeaderEpoch <= 0:
-		if err := c.checkBareOffset(ctx, group, topic, bounds); err != nil {
+		if err := c.checkBareOffset(ctx, r, topic, bounds); err != nil {
 			return o, err
 		}
 	}
-	c.histories[topic] = o.Epoch
-	last, err := entryAt(ctx, log.Only(o.LogID), uint64(asked.Offset-1))
-	if o.SegmentID = last.SegmentID; errors.Is(err, client.ErrTrimmed) || errors.Is(err, client.ErrLost) {
-		return o, nil
-	}
+	o.SegmentID, err = segmentBefore(ctx, log, bounds, uint64(asked.Offset))
 	return o, err
+}
+
+// segmentBefore returns the ID of the segment of the entry before a position, or zero if that cannot be read.
+func segmentBefore(ctx context.Context, log *client.Log, bounds *api.TailResponse, position uint64) (uint64, error) {
+	if position <= bounds.TrimPoint {
+		return 0, nil
+	}
+	last, err := entryAt(ctx, log.Only(bounds.LogId), position-1)
+	if errors.Is(err, client.ErrTrimmed) || errors.Is(err, client.ErrLost) {
+		return 0, nil
+	}
+	return last.SegmentID, err
 }
 
 // checkBareOffset is for a commit without a leader epoch. That is of the history in which the consumer
 // last got or committed an offset: on this connection, or else as the group's last commit shows.
-func (c *connection) checkBareOffset(ctx context.Context, group, topic string, bounds *api.TailResponse) error {
+func (c *connection) checkBareOffset(ctx context.Context, r *kmsg.OffsetCommitRequest, topic string, bounds *api.TailResponse) error {
 	epoch, known := c.histories[topic]
 	if !known {
-		g, err := c.readGroup(ctx, group)
+		g, err := c.readGroup(ctx, r.Group)
 		if err != nil {
-			return kerr.ErrorForCode(c.groupCode(group, err))
+			return kerr.ErrorForCode(c.groupCode(r.Group, err))
+		} else if r.Generation >= 0 && g.Offsets[topic].LogID == bounds.LogId {
+			return nil // Only a restore lies between, and the commit of a member from before that will fail.
 		}
 		epoch = g.Offsets[topic].Epoch
 	}

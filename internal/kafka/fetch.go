@@ -106,7 +106,10 @@ func (c *connection) openSource(ctx context.Context, s *source, asked kmsg.Fetch
 	case from > bounds.Tail:
 		return kerr.OffsetOutOfRange
 	default:
-		s.follower, err = c.follow(log, bounds, from, 0)
+		var after uint64 // Even a consumer that gets no record is then told of a fork behind it.
+		if after, err = segmentBefore(ctx, log, bounds, from); err == nil {
+			s.follower, err = c.follow(log, bounds, from, after)
+		}
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -106,4 +107,30 @@ func TestAConsumerThatWouldIgnoreALowerEpochFails(t *testing.T) {
 	r := startRig(t, Config{})
 	bounds := must(r.create(t, "orders").Bounds(bounded(t)))(t)
 	requireCode(t, kerr.InvalidRecord, r.call(t, 0).fetch("", topicID("orders", bounds.LogId), leaderEpoch(bounds)+1, 0).ErrorCode)
+}
+
+func TestAFollowerAtTheTailKnowsWhatItComesAfter(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, Config{})
+	log := r.create(t, "orders")
+	must(log.Append(bounded(t), []byte("a")))(t)
+	c := r.connectionFor(t)
+	c.fetch(bounded(t), &kmsg.FetchRequest{Topics: []kmsg.FetchRequestTopic{
+		{Topic: "orders", Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: 1, CurrentLeaderEpoch: anyEpoch}}},
+	}})
+	require.Equal(t, must(entryAt(bounded(t), log, 0))(t).SegmentID, c.following["orders"].after)
+}
+
+// The group's last offset is given another epoch, as a restore would leave it.
+func TestAfterARestoreOnlyAMemberCommitsABareOffsetOnANewConnection(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, Config{})
+	must(r.create(t, "orders").Append(bounded(t), nil, nil))(t)
+	requireCode(t, nil, r.call(t, 0).commit("g", "", -1, "orders", 1))
+	states := r.Log(groupPrefix + "g")
+	must(states.Append(bounded(t), []byte(strings.Replace(entries(t, states)[0], `"leader_epoch":`, `"leader_epoch":1`, 1))))(t)
+
+	requireCode(t, kerr.FencedLeaderEpoch, r.call(t, 0).commit("g", "", -1, "orders", 2))
+	member := r.call(t, 0).join("g", "member", time.Minute)
+	requireCode(t, nil, r.call(t, 1).commit("g", "member", member.Generation, "orders", 2))
 }

@@ -8,4 +8,4 @@ Found by a model testing the clients, a wrong answer. **Fixed.**
   A group's very first commit, on a connection that has asked nothing, is [a bare offset](kafka-bare-offset.md).
 - **Rejected.** To store the epoch whenever offsets are fetched: any tool that watches a group's lag would then vouch for its consumer.
 - **Test.** `TestABareOffsetIsNotCommittedInALaterLog`, in `internal/kafka`.
-- **Cost.** After any restore, a consumer that commits without epochs is refused until it fetches its offsets again, as it does when it restarts or joins. A fetch of offsets checks each topic's tail.
+- **Cost.** After any restore, a consumer that commits without epochs is refused until it joins the group or fetches its offsets again. One that is no member must make its first commit on the connection of that fetch, and so must any in a new log or a copy. A fetch of offsets checks each topic's tail.
