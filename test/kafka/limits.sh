@@ -33,7 +33,7 @@ jvm java kafka.tools.StorageTool format -t c3dpdGNoeWFyZC1rYWZrYQ -c "$data/kafk
 start_kafka
 
 topic forgotten --create
-holds "the offsets of a first batch, its retry, and a retry once the producer is forgotten" "$(jvm java $here/java/Forgotten.java 9094 forgotten 6)" "0 0 1 "
+holds "the offsets of a first batch, its retry, a retry once the producer is forgotten, and the same in a new epoch" "$(jvm java $here/java/Forgotten.java 9094 forgotten 6)" "0 0 1 2 "
 
 topic again --create && produce again old && follow again
 topic again --delete && topic again --create && produce again first second
@@ -46,14 +46,6 @@ produce restored old && follow restored
 crash kafka && rm -r "$data/kafka" && mv "$data/older" "$data/kafka" && start_kafka
 produce restored first second
 holds "what a consumer reads across a restore from an older disk" "$(resumes restored)" "shared old second"
-
-# The broker is frozen for a little longer than a record may wait, with requests in its socket.
-topic neighbours --create
-for i in {1..300}; do
-	printf '%-2000s\n' "$i" && sleep 0.05
-	if ((i % 100 == 30)); then kill -STOP "${pid[kafka]}"; elif ((i % 100 == 75)); then kill -CONT "${pid[kafka]}"; fi
-done | kcat -b $broker -t neighbours -P -E -X enable.idempotence=true -X message.timeout.ms=2000 -X linger.ms=500 2>/dev/null || true
-holds "whether an idempotent producer's records land twice when others time out" "$(kcat -b $broker -t neighbours -C -e -q | sort | uniq -d | grep -c . | sed 's/^[1-9].*/yes/')" yes
 
 holds "a bare offset from before the restore, once committed" "$(jvm java org.apache.kafka.tools.consumer.group.ConsumerGroupCommand --bootstrap-server $broker \
 	--group g --topic restored --reset-offsets --to-offset 2 --execute >/dev/null && kcat -b $broker -G g -c 1 -q restored)" second

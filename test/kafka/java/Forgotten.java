@@ -16,7 +16,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 
-/** Sends an idempotent producer's first batch three times: twice at once, and again after some seconds. Arguments: a port on loopback, a topic, the seconds. */
+/** Sends an idempotent producer's first batch twice at once, again after some seconds, and then in a new epoch. Arguments: a port on loopback, a topic, the seconds. */
 public class Forgotten {
   static Socket socket;
 
@@ -38,10 +38,10 @@ public class Forgotten {
       id = answer.data().errorCode() == 0 ? answer.data().producerId() : -1;
     }
     var record = new SimpleRecord(System.currentTimeMillis(), "first".getBytes());
-    for (long pause : List.of(0L, 0L, Long.parseLong(args[2]))) {
-      Thread.sleep(1000 * pause);
+    for (int attempt = 0; attempt < 4; attempt++) {
+      Thread.sleep(attempt == 2 ? 1000 * Long.parseLong(args[2]) : 0);
       var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
-      var batch = MemoryRecords.withIdempotentRecords(Compression.NONE, id, (short) 0, 0, record);
+      var batch = MemoryRecords.withIdempotentRecords(Compression.NONE, id, (short) (attempt / 3), 0, record);
       data.topicData().add(new ProduceRequestData.TopicProduceData().setName(args[1]).setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
       var p = ((ProduceResponse) ask(new ProduceRequest(data, (short) 8))).data().responses().iterator().next().partitionResponses().get(0);
       System.out.print(p.errorCode() == 0 ? p.baseOffset() + " " : "error-" + p.errorCode() + " ");
