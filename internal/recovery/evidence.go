@@ -50,6 +50,8 @@ type evidence struct {
 	anyLog []chain.Destination
 	// listed says whether each place that has been asked has answered in full.
 	listed map[chain.Destination]bool
+	// listedAt has the start of each of those listings.
+	listedAt map[chain.Destination]time.Time
 
 	logs     map[uint64]*logEvidence
 	segments map[uint64]*traces
@@ -131,7 +133,7 @@ func (e *evidence) describe(d *chain.Description) *logEvidence {
 func (r *Rebuilder) gather(t *loop.Task) *evidence {
 	store := r.logs.Store
 	e := &evidence{
-		answered: map[string]*inventory{}, retired: map[string]bool{}, listed: map[chain.Destination]bool{},
+		answered: map[string]*inventory{}, retired: map[string]bool{}, listed: map[chain.Destination]bool{}, listedAt: map[chain.Destination]time.Time{},
 		logs: map[uint64]*logEvidence{}, segments: map[uint64]*traces{}, restore: store.Restoration().ID,
 	}
 	roster := map[string]NodeRecord{}

@@ -113,6 +113,9 @@ type source[T any] struct {
 	// tried is set once a question has ended, and answered once one has succeeded. err is how the last one ended.
 	tried, answered bool
 	err             error
+	// began is when the last question that has ended was put, and took how long that lasted.
+	began time.Time
+	took  time.Duration
 	// stale is set if it is to be asked again, although it has answered.
 	stale bool
 }
@@ -301,7 +304,9 @@ func ask[T any](r *Rebuilder, s *source[T], question func(*loop.Task) (T, error)
 	}
 	s.stale = false
 	s.asking = r.Go(func(t *loop.Task) {
+		began := t.Now()
 		s.answer, s.err = question(t)
+		s.began, s.took = began, t.Since(began)
 		if s.err == nil && !s.answered || !s.tried {
 			s.tried, s.answered = true, s.err == nil
 			if s.answered {
@@ -359,6 +364,7 @@ func (r *Rebuilder) askPlaces(t *loop.Task, e *evidence) {
 		awaitFirstAnswers(t, r, r.places)
 		for _, place := range places {
 			e.addPlace(place, r.places[place].answer, r.places[place].answered)
+			e.listedAt[place] = r.places[place].began
 		}
 	}
 }

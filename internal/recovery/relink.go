@@ -72,17 +72,23 @@ func (l *logEvidence) relink(s *chain.Segment) (link *chain.Link, found bool) {
 	return link, found
 }
 
-// mayBeGivenUp reports whether a relink may pass over a segment that no link leads to, and that
-// lies before a missing one. A relink has no number, so its segment may be any that is missing.
-func (w *walk) mayBeGivenUp(s *chain.Segment, missing chain.Link) bool {
+// wasGivenUp reports whether a relink is known to pass over a segment that no link leads to, and
+// that lies before a missing one. A relink has no number, so only other links can place its segment.
+func (w *walk) wasGivenUp(s *chain.Segment, missing chain.Link) bool {
 	passesOver := func(r Relink) bool {
 		if r.ID == s.ID || r.Previous != nil && r.Previous.Number >= s.Number {
 			return false
 		} else if d := w.e.segment(r.ID).description; d != nil {
 			return later(&d.Segment, s)
 		}
-		d := w.e.segment(s.ID).description
-		return r.ID == missing.ID || d != nil && (d.Previous == nil || d.Previous.ID != r.ID)
+		for d := w.e.segment(s.ID).description; d != nil && r.ID != missing.ID; d = w.e.segment(d.Previous.ID).description {
+			if d.Previous == nil || r.Previous != nil && d.Previous.Number <= r.Previous.Number {
+				return true // The links lead back past the loss, and the relink's segment is not among them.
+			} else if d.Previous.ID == r.ID || d.Previous.Number >= d.Segment.Number {
+				break
+			}
+		}
+		return r.ID == missing.ID
 	}
 	return s.Start < w.head.LostTo && slices.ContainsFunc(w.records, func(record LogRecord) bool { return slices.ContainsFunc(record.Relinks, passesOver) })
 }

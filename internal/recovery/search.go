@@ -32,6 +32,8 @@ type searchView struct {
 	incarnations map[string]uint64
 	// stored counts the log's placements without members.
 	stored int
+	// listed has the start of the listing that it had of each place.
+	listed map[chain.Destination]time.Time
 }
 
 // seeking returns the chains that are no longer recovering, and still lack something.
@@ -39,12 +41,27 @@ func (r *Rebuilder) seeking(t *loop.Task) []*chain.Chain {
 	return slices.DeleteFunc(slices.Clone(r.logs.Store.Chains()), func(c *chain.Chain) bool { return c.Recovering() || !c.Seeking(t.Breathe) })
 }
 
-// Search returns once a log's chain has all that the nodes which are up hold of its sought segments.
+// Search returns once a log's chain has all that its archives, and the nodes which are up, hold of its sought segments.
 func (r *Rebuilder) Search(t *loop.Task, log *chain.Chain) error {
 	delete(r.searched, log.ID) // Another node may have stored less since.
+	asked := t.Now()
 	r.lookAgain(t)
+	if now := r.logs.Store.Chain(log.Name); now == nil || !now.Seeking(t.Breathe) {
+		return nil
+	}
+	for _, location := range log.Inherited {
+		place := chain.Destination{Protocol: api.ArchiveProtocol, Location: location}
+		// One that has never answered may have been closed long ago. A slow listing must not have to be the very last.
+		if s, used := r.places[place], r.searched[log.ID].listed[place]; s == nil || !s.answered && s.tried {
+			continue
+		} else if s.err != nil {
+			return api.Errorf(api.Error_REFUSED, "the archive %s may have those entries, and cannot be listed: mend it, or restore again with --without-archive (%v)", location, s.err)
+		} else if used.Before(asked) && (s.took < lookTimeout/2 || !used.Equal(s.began)) {
+			return api.Errorf(api.Error_REFUSED, "the archive %s may have those entries, and is still being listed: ask again", location)
+		}
+	}
 	for _, p := range r.up() {
-		if now := r.logs.Store.Chain(log.Name); now != nil && r.searched[log.ID].incarnations[p.Name] != p.Incarnation && now.Seeking(t.Breathe) {
+		if r.searched[log.ID].incarnations[p.Name] != p.Incarnation {
 			return api.Errorf(api.Error_REFUSED, "%s is up, and the restore has not yet looked through its copies: wait for it, or stop it", p.Name)
 		}
 	}
@@ -95,7 +112,7 @@ func (r *Rebuilder) searchAll(t *loop.Task, e *evidence) error {
 
 // search stores a chain with all that the evidence has of a log's sought segments, if that is news.
 func (r *Rebuilder) search(t *loop.Task, e *evidence, c *chain.Chain) error {
-	l, view := e.log(c.ID), searchView{incarnations: map[string]uint64{}}
+	l, view := e.log(c.ID), searchView{incarnations: map[string]uint64{}, listed: e.listedAt}
 	for name := range e.answered {
 		view.incarnations[name] = r.nodes[name].incarnation
 	}
@@ -103,6 +120,7 @@ func (r *Rebuilder) search(t *loop.Task, e *evidence, c *chain.Chain) error {
 		view.stored += len(s.stored)
 	}
 	if was := r.searched[c.ID]; was.stored == view.stored && maps.Equal(was.incarnations, view.incarnations) {
+		r.searched[c.ID] = view
 		return nil
 	}
 	known := *c
@@ -169,7 +187,12 @@ walking:
 			w.segments = append(w.segments, new(*s))
 		}
 	}
-	w.recovery.Missing = &c.Trim // Only a log that is recovering has anything unproven.
+	w.recovery.Missing = &c.Trim  // Only a log that is recovering has anything unproven.
+	for _, s := range w.leftOut { // These may be a clone's, and may as well be the last copies.
+		if s.onlyArchived() && w.e.line[s.description.Restore] {
+			w.described = append(w.described, s)
+		}
+	}
 	w.recordUnproven()
 
 	change := &chain.Change{Head: c.Head, Segments: w.segments}

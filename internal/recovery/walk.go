@@ -527,7 +527,7 @@ func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool)
 		earlier = slices.AppendSeq(earlier, w.known.Segments.All())
 	}
 	earlier = slices.DeleteFunc(earlier, func(s *chain.Segment) bool {
-		return s.Number >= link.Number || s.Start > link.End.Position || s.Empty() || s.Unplaced() || w.emptied(s) || w.mayBeGivenUp(s, link)
+		return s.Number >= link.Number || s.Start > link.End.Position || s.Empty() || s.Unplaced() || w.emptied(s) || w.wasGivenUp(s, link)
 	})
 	slices.SortStableFunc(earlier, func(a, b *chain.Segment) int { return compareBools(later(b, a), later(a, b)) })
 

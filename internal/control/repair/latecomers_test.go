@@ -249,3 +249,62 @@ func TestWhatWasGivenUpBeforeARestoreDoesNotReturnWithLateNodes(t *testing.T) {
 		require.NoError(t, r.readRange(20, 40))
 	})
 }
+
+func TestALateNodeSetsAsideWhatWasGivenUpBeforeItRetires(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(8), func(r *rig) {
+		r.writeOn(chain.Layout{}, early, late, early)
+		r.goOnWithout(metastore.NoBackup(), "n5", "n6", "n7", "n8")
+		_, err := r.home().AcceptLoss(r.Task, theLog, 1, new(batch.Position))
+		require.NoError(t, err)
+		r.startAll(late...)
+		r.Sleep(10 * time.Second)
+		require.NoError(t, r.home().Repairer.Retire(r.Task, "n6"))
+		r.await("the node has retired", func() bool {
+			progress, _ := r.home().Repairer.Retirement(r.Task, "n6")
+			return progress.Done
+		})
+		require.True(t, r.nodes["n6"].hasSetAside())
+	})
+}
+
+// The segment after the archived ones is lost, so nothing tells them from a clone's.
+func TestALateArchivesSegmentsThatNoLinkLeadsToAreSavedBeforeTheyAreGivenUp(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(7), func(r *rig) {
+		dir, away := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "away")
+		require.NoError(t, os.Mkdir(dir, 0o700))
+		r.writeOn(chain.Layout{}, early, early)
+		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		r.awaitTidy()
+		r.swap(late...)
+		r.grow(1, 10, early...)
+		r.append(2)
+		r.awaitRepaired()
+		require.NoError(t, os.Rename(dir, away))
+		require.NoError(t, os.Mkdir(dir, 0o700))
+		r.goOnWithout(metastore.NoBackup(), late...)
+
+		require.NoError(t, os.RemoveAll(dir))
+		require.NoError(t, os.Rename(away, dir))
+		lost, err := r.home().AcceptLoss(r.Task, theLog, r.chain().First, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, 22, uint64(lost.From)+lost.Saved, "each archived entry stays or is saved")
+	})
+}
+
+// The first stretch that is missing follows a loss, which says nothing of the segment before the second.
+func TestAnIntactSegmentIsNotTakenForOneThatWasGivenUp(t *testing.T) {
+	scenario(t, repair.Options{RepairAfter: time.Hour}, nodes(10), func(r *rig) {
+		gone := []string{"n8", "n9", "n10"}
+		r.writeOn(chain.Layout{}, early, gone, late, early, early, late, early, gone, early)
+		for _, name := range gone {
+			r.kill(name)
+		}
+		r.Sleep(10 * time.Second)
+		for _, number := range []uint64{1, 7} {
+			_, err := r.home().AcceptLoss(r.Task, theLog, number, new(batch.Position))
+			require.NoError(t, err)
+		}
+		r.goOnWithout(metastore.NoBackup(), slices.Concat(late, gone)...)
+		require.NoError(t, r.readRange(30, 49))
+	})
+}

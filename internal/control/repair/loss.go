@@ -52,7 +52,7 @@ func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
 // that so, if at least keep entries stay behind lost ones or are saved. Only an operator calls it: no node can tell a machine that is gone from
 // one that is cut off.
 func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position, keep uint64) (lost Loss, err error) {
-	rebuild, began := log.Chain.Rebuild, t.Now()
+	rebuild, began, stillAbsent := log.Chain.Rebuild, t.Now(), k.stillAbsent(log.Chain, s)
 	if err := k.inventoried(log.Chain); err != nil {
 		return Loss{}, err
 	} else if k.beingSalvaged(s) {
@@ -113,7 +113,6 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 	if err != nil {
 		return Loss{}, err
 	}
-	stillAbsent := k.stillAbsent(s)
 	accepted := s.End == nil && s.AcceptedEnd != nil && *s.AcceptedEnd == left.end && left.notedIn(s)
 	if lost.Saved = saved; giveUp == nil {
 		lost.OutOfReach = k.archivesOutOfReach(t, s.Remains().Placement)

@@ -54,10 +54,13 @@ func (k *Repairer) mayHaveGivenUp(t *loop.Task) (bool, error) {
 // awaitsRescue reports whether a retiring node may yet set something aside, which its operator would miss in given-up/.
 // Only that node can tell, so it finishes such a retirement itself. One that is down, or whose disk or ring has failed, has nothing to offer.
 func (k *Repairer) awaitsRescue(t *loop.Task, name string) (bool, error) {
-	if k.Ring == nil || k.view.nodes[name].failed || k.unheard(name) {
+	if k.Ring == nil && !k.logs.Store.Restoring() || k.view.nodes[name].failed || k.unheard(name) {
 		return false, nil
 	} else if gaveUp, err := k.mayHaveGivenUp(t); err != nil || !gaveUp || name != k.Name {
 		return gaveUp, err
+	}
+	if k.Ring == nil {
+		return false, nil
 	}
 	held, _ := loop.Await(t, k.Ring.List)
 	for _, id := range slices.Sorted(maps.Keys(held.Copies)) {

@@ -59,6 +59,11 @@ func (k *Repairer) finishRetirements(t *loop.Task) error {
 			k.retirement.TriggerIn(binPoll)
 			continue
 		}
+		if n.Name == k.Name && k.logs.Store.Restoration().ID != 0 && !k.view.nodes[k.Name].failed { // The sweep waits for every old node.
+			if _, err := k.setAsideKept(t, k.disk.Copies()); err != nil {
+				return err
+			}
+		}
 		if unchecked, err := k.uncheckedCopies(t, n.Name); err != nil {
 			return err
 		} else if len(unchecked) > 0 && !k.spareWithout(t, n.Name, unchecked) {

@@ -57,9 +57,15 @@ func mayHold(s *chain.Segment) []string {
 
 // stillAbsent returns a check that fails once any of those nodes which is not up now has come back.
 // A loss may wait long for the store, or for a copy with fillers, and its proof must hold until then.
-func (k *Repairer) stillAbsent(s *chain.Segment) func() error {
+func (k *Repairer) stillAbsent(c *chain.Chain, s *chain.Segment) func() error {
 	up := func(name string) bool { return k.peers.Get(name).Up }
-	absent := slices.DeleteFunc(mayHold(s), up)
+	nodes := mayHold(s)
+	if c.Seeks(s) && !c.Recovering() { // Any late node may have it.
+		for _, n := range k.logs.Store.Nodes() {
+			nodes = append(nodes, n.Name)
+		}
+	}
+	absent := slices.DeleteFunc(nodes, up)
 	return func() error {
 		if i := slices.IndexFunc(absent, up); i >= 0 {
 			return api.Errorf(api.Error_UNKNOWN, "%s has come back meanwhile, and may have a copy of segment %d: ask again", absent[i], s.Number)

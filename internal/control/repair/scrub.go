@@ -122,19 +122,30 @@ func (k *Repairer) takeStock(t *loop.Task) {
 
 func anyCopy(uint64) bool { return true }
 
-// sweep deletes those of some copies that no chain names, if the directory has a new identity. In any case it sets aside those that the disk keeps.
-func (k *Repairer) sweep(t *loop.Task, copies []uint64) {
+// setAsideKept sets aside those of some copies that the disk keeps, and that no chain names. It returns the named ones.
+func (k *Repairer) setAsideKept(t *loop.Task, copies []uint64) (named map[uint64]bool, _ error) {
 	if k.logs.Store.Restoration().ID != 0 {
 		k.BeforeDelete(t) // The manifest decides which copies the disk keeps.
 	}
-	named := map[uint64]bool{}
+	named = map[uint64]bool{}
 	for _, h := range k.holdings(t, anyCopy) {
 		named[h.copy] = true
 	}
 	for _, id := range copies {
-		if !named[id] && k.disk.Keeps(id) && t.Wait(func(done func(error)) { k.disk.SetAside(id, done) }) != nil {
-			return // until the next start
+		if !named[id] && k.disk.Keeps(id) {
+			if err := t.Wait(func(done func(error)) { k.disk.SetAside(id, done) }); err != nil {
+				return nil, err
+			}
 		}
+	}
+	return named, nil
+}
+
+// sweep deletes those of some copies that no chain names, if the directory has a new identity. In any case it sets aside those that the disk keeps.
+func (k *Repairer) sweep(t *loop.Task, copies []uint64) {
+	named, err := k.setAsideKept(t, copies)
+	if err != nil {
+		return // until the next start
 	}
 
 	// A directory that has been given a new identity may be an old one, with copies whose
