@@ -308,3 +308,17 @@ func TestAnIntactSegmentIsNotTakenForOneThatWasGivenUp(t *testing.T) {
 		require.NoError(t, r.readRange(30, 49))
 	})
 }
+
+func TestANodeThatMissedARestoreDoesNotRetireWhileALogLacksEntries(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(7), func(r *rig) {
+		r.writeOn(chain.Layout{}, early, late, early)
+		r.goOnWithout(metastore.NoBackup(), late...)
+		require.NoError(t, r.home().Repairer.Retire(r.Task, "n5"))
+		r.Sleep(time.Minute)
+		n, _ := r.home().Store.Node("n5")
+		require.Equal(t, metastore.Retiring, n.State)
+		_, err := r.home().AcceptLoss(r.Task, theLog, 1, new(batch.Position))
+		require.NoError(t, err)
+		r.await("the node has retired", func() bool { n, _ := r.home().Store.Node("n5"); return n.State == metastore.Retired })
+	})
+}
