@@ -202,6 +202,10 @@ func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp 
 	if s := log.Chain.Segment(number); s != nil && log.Chain.Seeks(s) && !log.Chain.Recovering() {
 		if err := e.Rebuilder.Search(t, log.Chain); err != nil {
 			return lost, err
+		} else if s.Unplaced() { // Nothing says which protocol had it.
+			if err := e.Repairer.EtcdOpened(t); err != nil {
+				return lost, err
+			}
 		}
 	}
 	works := number == log.Chain.Open().Number && (!log.Chain.Recovering() && e.works(t, log) || decided(log.Chain))
