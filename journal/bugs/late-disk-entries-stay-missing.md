@@ -1,6 +1,6 @@
 # Entries on machines that come late to a restore stay missing, or are given up
 
-Found by a model testing the operator's tools, a loss. **Fixed.**
+Found by a model testing the operator's tools, a loss. **Partly fixed.**
 
 - **How it showed.** Three machines of seven missed a restore, and with them the middle of a log. The operator gave up only the log's end, so that it went on. When the machines were restored too, their entries did not return.
   `accept-loss` then gave them up unsaved, and `node retire` called the machines safe to remove. If two segments were missing, the late nodes moved the first under `given-up/`, where no later restore looks. An archive that was mounted late fared the same.
@@ -19,6 +19,7 @@ Found by a model testing the operator's tools, a loss. **Fixed.**
   - `accept-loss` did not wait for an archive that is slow to list, nor notice a late node that came up just before its write. Nor was it refused while a late member of the `etcd` protocol was held back. None of the three has a test of its own.
   - While another old node was absent, a late node retired before it had set aside what was given up. It now does that first. Until it retires or every old node has answered, `given-up list` still does not show those copies.
   - A dead node that had missed the restore could retire, and then never bring its entries back.
+- **What is left.** That gap in `given-up list`, which `TestALateNodeSetsAsideWhatWasGivenUpThoughAnotherStaysAway` shows and is marked for. No entry is lost by it.
 - **Not tried.** A search does not list the `etcd` protocol again once that has answered. A segment that was given up before the restore may return if the segments on both sides of it are missing.
 - **Rejected.** Refusing to give up a log's end while it has a stand-in is a few lines. But the operator would have to give up entries that were about to return, only to get the log going.
   An ordinary change to the chain cannot add segments before its first, nor thousands at once.

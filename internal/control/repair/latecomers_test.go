@@ -12,6 +12,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -320,5 +321,20 @@ func TestANodeThatMissedARestoreDoesNotRetireWhileALogLacksEntries(t *testing.T)
 		_, err := r.home().AcceptLoss(r.Task, theLog, 1, new(batch.Position))
 		require.NoError(t, err)
 		r.await("the node has retired", func() bool { n, _ := r.home().Store.Node("n5"); return n.State == metastore.Retired })
+	})
+}
+
+func TestALateNodeSetsAsideWhatWasGivenUpThoughAnotherStaysAway(t *testing.T) {
+	if knownbug.Open(t, "late-disk-entries-stay-missing", "n6 has set nothing aside") {
+		return
+	}
+	scenario(t, repair.Options{}, nodes(8), func(r *rig) {
+		r.writeOn(chain.Layout{}, early, late, early)
+		r.goOnWithout(metastore.NoBackup(), "n5", "n6", "n7", "n8")
+		_, err := r.home().AcceptLoss(r.Task, theLog, 1, new(batch.Position))
+		require.NoError(t, err)
+		r.startAll(late...)
+		r.Sleep(time.Minute)
+		require.True(t, r.nodes["n6"].hasSetAside(), "n6 has set nothing aside")
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 )
 
@@ -42,5 +43,21 @@ func TestAQuietRingErasesWhatItHasForgottenAndKeepsTheRest(t *testing.T) {
 		require.Equal(t, []uint64{3}, r.Copies())
 		require.False(t, r.inspect(3, 1).Damaged || r.inspect(3, 2).Damaged, "zeros are no damage")
 		require.False(t, slices.ContainsFunc([][]byte{batchOf(1, 11), batchOf(2, 0), batchOf(2, 11)}, r.hasBytesOf))
+	})
+}
+
+func TestARestartBringsBackNothingThatABusyRingHasForgotten(t *testing.T) {
+	if knownbug.Open(t, "ring-keeps-deleted-entries", "the forgotten copy is back") {
+		return
+	}
+	run(t, func(r *rig) {
+		for id := range uint64(quietHolds + 1) {
+			r.mustHold(id+1, 0, 1)
+			r.Forget(id + 1)
+		}
+		r.Erase()
+		r.task.Sleep(time.Second)
+		r.restartOn(r.disk.Crash(nil))
+		require.Empty(t, r.Copies(), "the forgotten copy is back")
 	})
 }
