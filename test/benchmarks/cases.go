@@ -72,6 +72,10 @@ var cases = []benchmark{
 		},
 	},
 	{
+		name: "kills", about: "under 60,000 clients at peak, each node in turn becomes the sequencer and is killed, ten times in all", load: manyAtPeak,
+		phases: []phase{settle(), calm("calm", 10*second), faultsApart("kill", 10, restedSequencer, killed)},
+	},
+	{
 		name: "overload", about: "60,000 clients offer twice what nodes on six cores can serve, for a minute",
 		cores: 6, load: load{rate: peak / 5, clients: many, readers: true, flags: uneven + " --buffer 64MiB"},
 		phases: []phase{calm("calm", 5*second), findBest("overload-best"), surge("overload", time.Minute)},

@@ -49,7 +49,7 @@ type cluster struct {
 
 type node struct {
 	localcluster.ManifestProcess
-	hasFailed bool
+	failed time.Time // when it last did
 }
 
 func startCluster(ctx context.Context, b benchmark) (_ *cluster, err error) {

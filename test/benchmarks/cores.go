@@ -17,11 +17,8 @@ import (
 // by a quarter. It is off because the shares suit only the cases with 60,000 clients. See journal/own-cores.md.
 var ownCores = flag.Bool("own-cores", false, "give each node and each load process its own share of the cores")
 
-// The sequencer's node has the first eighth of the cores. The other nodes share the next part evenly, and the loads the rest.
-const (
-	sequencerShare = 4.0 / 32
-	nodesShare     = 18.0 / 32
-)
+// The nodes have this part of the cores, and the load processes divide the rest. The sequencer's node has twice as many as another.
+const nodesShare = 20.0 / 32
 
 // dealCores keeps each process on its share of the cores until it is stopped. The sequencer's share follows the sequencer.
 func (r *rig) dealCores() (stop func(), _ error) {
@@ -42,6 +39,10 @@ func (r *rig) dealCores() (stop func(), _ error) {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	loads := r.fleet.pids()
+	each := nodesShare * float64(len(cores)) / float64(len(r.nodes)+1)
+	if each > 1 {
+		each = math.Floor(each)
+	}
 	var dealing sync.WaitGroup
 	dealing.Go(func() {
 		defer c.Close()
@@ -58,20 +59,20 @@ func (r *rig) dealCores() (stop func(), _ error) {
 			}
 			if !slices.Equal(pids, dealt) {
 				dealt = pids
-				deal(pids[:1], cores, 0, sequencerShare)
-				deal(pids[1:], cores, sequencerShare, nodesShare)
-				deal(loads, cores, nodesShare, 1)
+				deal(pids[:1], cores, 0, 2*each)
+				deal(pids[1:], cores, 2*each, each*float64(len(pids)+1))
+				deal(loads, cores, each*float64(len(pids)+1), float64(len(cores)))
 			}
 		}
 	})
 	return func() { cancel(); dealing.Wait() }, nil
 }
 
-// deal divides a part of the cores among processes. Neighbours share a core that the division cuts through.
+// deal divides a range of the cores among processes. Neighbours share a core that the division cuts through.
 func deal(pids []int, cores []uint64, from, to float64) {
-	each := (to - from) * float64(len(cores)) / float64(len(pids))
+	each := (to - from) / float64(len(pids))
 	for i, pid := range pids {
-		first := from*float64(len(cores)) + float64(i)*each
+		first := from + float64(i)*each
 		threads, _ := procfs.AllThreads(pid) // A node that has been killed has none.
 		for _, thread := range threads {
 			confine(thread.PID, cores[int(first):min(int(math.Ceil(first+each)), len(cores))])

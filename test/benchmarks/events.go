@@ -95,6 +95,35 @@ func faults(name string, n int, pick role, harm fault) phase {
 	}}
 }
 
+func settle() phase { return phase{"", (*rig).awaitSpares} }
+
+// faultsApart is [faults], each of which waits until the clients have their spares again. The figure "whole" is the worst append from a fault until then.
+func faultsApart(name string, n int, pick role, harm fault) phase {
+	one := faults(name, 1, pick, harm)
+	return phase{name, func(r *rig) error {
+		for range scaled(n) {
+			if err := one.run(r); err != nil {
+				return err
+			}
+			if err := r.awaitSpares(); err != nil {
+				return err
+			}
+			r.add("whole", worst(r.fleet.between(r.report.Events[len(r.report.Events)-1].At, time.Now()), latency))
+		}
+		return nil
+	}}
+}
+
+// awaitSpares waits until the clients have stopped dialling, so that a fault does not meet the aftermath of the last.
+func (r *rig) awaitSpares() error {
+	for began := time.Now(); r.rest(time.Second).Figures().Dials > uint64(r.fleet.clients/1000); {
+		if time.Since(began) > longestDrain {
+			return errors.New("the clients keep dialling")
+		}
+	}
+	return nil
+}
+
 // failovers kills, freezes and cuts off the sequencer's node in turn, each time for just long enough to be replaced as a replica too.
 func failovers(name string, n int, justMoved bool) phase {
 	return phase{name, func(r *rig) error {
@@ -123,7 +152,7 @@ func failovers(name string, n int, justMoved bool) phase {
 // fail harms a node and heals it. The event's window is the whole fault, since a quiet client
 // finds out only when it next appends. What the node's return costs is a figure of its own.
 func (r *rig) fail(n *node, harm fault, calm baseline) error {
-	if n.hasFailed = true; len(r.fleet.processes) > 1 {
+	if n.failed = time.Now(); len(r.fleet.processes) > 1 {
 		r.add("its_files", n.files())
 	}
 	began := r.nextSlot()

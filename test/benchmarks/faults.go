@@ -60,6 +60,8 @@ var (
 	// Clients that have left a node do not return, so only one that has never failed has its share of them.
 	freshSequencer = placed(true, fresh)
 	freshFollower  = placed(false, fresh)
+	// This one takes the nodes in turn, so that the victim always has clients.
+	restedSequencer = placed(true, rested)
 )
 
 // placed is the role of the sequencer, or of a follower, that is one of some candidates.
@@ -95,7 +97,12 @@ func leading(leads bool) func(*rig) ([]string, error) {
 }
 
 func fresh(r *rig) ([]string, error) {
-	return r.names(func(n *node) bool { return !n.hasFailed }), nil
+	return r.names(func(n *node) bool { return n.failed.IsZero() }), nil
+}
+
+// rested gives the node that has gone longest without a fault.
+func rested(r *rig) ([]string, error) {
+	return []string{slices.MinFunc(r.nodes, func(a, b *node) int { return a.failed.Compare(b.failed) }).Name}, nil
 }
 
 // gateway takes the nodes in turn, but for the sequencer's.

@@ -91,7 +91,7 @@ func (r *report) plot(slots bench.Timeline) {
 // The summary has these figures of a phase that has a p99, and these of any other.
 var (
 	ofSteady = strings.Fields("rate p50 p99 lag_p99 node_us load_us node_wait_us load_wait_us node_bytes load_bytes node_cores idle_cores stolen_cores")
-	ofOthers = strings.Fields("worst rate drained_s unasked violations unacknowledged")
+	ofOthers = strings.Fields("worst whole rate drained_s unasked violations unacknowledged")
 )
 
 // summary is the run in one line.
