@@ -15,6 +15,10 @@ import (
 // StopFence is the highest fence. A log that has it is stopped: every new append is FENCED, whatever its own fence.
 const StopFence uint64 = 1<<64 - 1
 
+// AskSinceLapse is a sequence number that asks for a name's next one as far as the log has seen the
+// name since it last forgot all its writers. See [AppendRequest.NextAsPosition].
+const AskSinceLapse uint64 = 1<<64 - 2
+
 // The limits of the API.
 const (
 	// MaxSourceEndpoints bounds [Source.Endpoints].

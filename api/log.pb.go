@@ -379,6 +379,9 @@ type AppendRequest struct {
 	PipelineStart *uint64 `protobuf:"varint,5,opt,name=pipeline_start,json=pipelineStart,proto3,oneof" json:"pipeline_start,omitempty"`
 	// A batch with the highest sequence number asks for the writer's next one. With this, that
 	// comes as the position and not with OUT_OF_SEQUENCE, since an error ends a direct connection.
+	// The number below the highest asks the same of a name without an epoch, and leaves out whatever
+	// came before the log's last lapse (see GetRevisionResponse.lapses). It gets EXPIRED if the log
+	// has since had too many of the principal's names to know.
 	NextAsPosition bool `protobuf:"varint,6,opt,name=next_as_position,json=nextAsPosition,proto3" json:"next_as_position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

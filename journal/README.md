@@ -46,7 +46,7 @@ A figure is of the build that it names, and [the manual](../docs/performance.md)
 
 **Design**
 
-- Kafka's protocol leaves the gateway three wrong answers: to [a bare offset](bugs/kafka-bare-offset.md), [a very late first batch](bugs/kafka-first-batch-repeats.md), and [records that librdkafka sends anew](bugs/kafka-timeout-repeats-neighbours.md).
+- Kafka's protocol leaves the gateway two wrong answers: to [a bare offset](bugs/kafka-bare-offset.md), and [records that librdkafka sends anew](bugs/kafka-timeout-repeats-neighbours.md).
 - `fast` [is weaker than `witnessed` in two cases](fourth-copy.md#what-it-keeps), and a reboot beside a dead node [waits for an operator](bugs/restart-beside-dead-node.md) on three nodes.
 
 ## By subject
@@ -877,7 +877,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [A Kafka group is dead after the loss of its log's end is accepted](bugs/kafka-group-dies-at-accepted-loss.md) | A model testing the clients, a stall | Fixed |
 | [After a second restore from the same disks, Kafka's Java consumer waits for ever](bugs/kafka-epoch-falls-at-second-restore.md) | A model testing the clients, a stall | Fixed |
 | [Clients stay for good at a node that has not heard of their token](bugs/client-stays-at-node-without-its-token.md) | A model testing access, a stall | Fixed |
-| [A Kafka producer that the log has forgotten repeats what it had in flight](bugs/kafka-first-batch-repeats.md) | Found by reading, a wrong answer | **Partly fixed** |
+| [A Kafka producer that the log has forgotten repeats what it had in flight](bugs/kafka-first-batch-repeats.md) | Found by reading, a wrong answer | Fixed |
 | [A second standby is promoted, and told that nothing is missing](bugs/second-heir.md) | Models testing the operator's tools and reviewing the design, a wrong answer | Fixed |
 | [`log promote` says that it has stopped nothing, when it has](bugs/promotion-denies-its-stop.md) | A model reviewing the design, a wrong answer | Fixed |
 | [The log after a promoted standby takes a leader that had been shut out](bugs/copy-hands-on-no-fence.md) | A model testing the clients, a wrong answer | Fixed |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
 )
 
@@ -24,6 +25,10 @@ const maxInFlight = 5
 
 // errStray is for a batch that follows none that the log knows, where the log may have forgotten the producer without a trace.
 var errStray = refuse(kerr.RequestTimedOut, "the log does not know the batch before this one")
+
+// errTooManyProducers needs no note, since the producer's later epochs get it too.
+var errTooManyProducers = refuse(kerr.ProducerFenced, "the log has had too many of this principal's producers and keys to tell a first batch from a retry: "+
+	"use another principal's access token or a copy of the log, or set enable.idempotence=false")
 
 func (n numbering) errBarred() error {
 	return refuse(kerr.ProducerFenced, "the log may have forgotten producer %d, so its unanswered batches may or may not have landed: read the topic, and start a new producer", n.producer)
@@ -66,16 +71,25 @@ func (n numbering) place(ctx context.Context, b batch, last anchor, oldest bool)
 	return token, used, err
 }
 
-// judgeFirst is for the first batch of a producer's epoch, which a log without fingerprints takes for new in any case.
+// judgeFirst is for the first batch of a producer's epoch, which the log takes for new if it has no
+// trace of the producer. That is a proof only if the producer began after the log's last lapse, and
+// the log has kept all its fingerprints since.
 func (n numbering) judgeFirst(ctx context.Context, b batch, last anchor) error {
 	if forgotten, err := n.mayHaveForgotten(ctx, n.batches(b.epoch)); err != nil || !forgotten {
 		return err
 	}
 	lapses, err := lapsesOf(ctx, n.cluster)
-	if err != nil || last.token == 0 && issuedAfter(n.producer, lapses) {
+	if err != nil {
 		return err
+	} else if last.token > 0 || !issuedAfter(n.producer, lapses) {
+		return n.bar(ctx)
 	}
-	return n.bar(ctx)
+	n.logEpoch = nil
+	_, err = n.ask(ctx, n.batches(b.epoch), api.AskSinceLapse) // If it has a number after all, the pipeline's epoch has expired.
+	if errors.Is(err, client.ErrExpired) {
+		return errTooManyProducers
+	}
+	return err
 }
 
 // judgeIdle is for a producer of which the log has kept only how many tokens it has used. It returns

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -176,7 +178,6 @@ func TestAProducersFirstBatchLandsOnceAcrossAnAcceptedLoss(t *testing.T) {
 	requireCode(t, kerr.ProducerFenced, r.call(t, 1).answer("lossy", first).ErrorCode)
 }
 
-// Since the loss the log keeps no fingerprints, so only the gateway has any trace of the producer.
 func TestAGatewayRemembersAFirstBatchThatTheLogHasForgotten(t *testing.T) {
 	t.Parallel()
 	r, lose := startLoss(t)
@@ -199,4 +200,38 @@ func TestAProducersFirstBatchLandsOnceAcrossACopy(t *testing.T) {
 	requireCode(t, kerr.ProducerFenced, c.answer("copied", first).ErrorCode)
 	requireCode(t, nil, c.answer("copied", dated(c.newProducer(), 0, 0, time.Now(), "b")).ErrorCode)
 	require.Equal(t, []string{"a", "b"}, entries(t, r.Log("copied")))
+}
+
+func TestAVeryLateFirstBatchLandsOnceAtAnotherGateway(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, Config{})
+	log := r.create(t, "copied")
+	must(log.Append(bounded(t), []byte("before")))(t)
+	r.backUp(t, "copied")()
+	first := dated(r.call(t, 0).newProducer(), 0, 0, time.Now(), "a")
+	requireCode(t, nil, r.call(t, 0).answer("copied", first).ErrorCode)
+	r.forgetWriters(t, log.Only(0))
+	requireCode(t, kerr.ProducerFenced, r.call(t, 1).answer("copied", first).ErrorCode)
+	require.Equal(t, []string{"before", "a"}, entries(t, log), "the retry has landed again")
+
+	c := r.call(t, 1)
+	requireCode(t, nil, c.answer("copied", dated(c.newProducer(), 0, 0, time.Now(), "b")).ErrorCode)
+}
+
+// The cluster is given the answers of a log that has had a million names, which package dedup tests.
+func TestAFirstBatchIsRefusedWhereTheLogHasGivenUpItsFingerprints(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, Config{})
+	r.create(t, "crowded")
+	overflow := func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if a, ok := req.(*api.AppendRequest); ok && a.Writer.Epoch == nil {
+			return client.ErrExpired
+		}
+		return call(ctx, method, req, reply, conn, options...)
+	}
+	crowded := must(client.Dial(r.cluster.Endpoints(), client.WithDialOptions(grpc.WithUnaryInterceptor(overflow))))(t)
+	defer crowded.Close()
+	n := must(numberingOf(bounded(t), crowded, "crowded", r.call(t, 0).newProducer()))(t)
+	_, _, err := n.place(bounded(t), batch{producer: n.producer}, anchor{}, true)
+	require.ErrorIs(t, err, errTooManyProducers)
 }

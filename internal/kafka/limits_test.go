@@ -4,7 +4,6 @@ package kafka
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,23 +20,6 @@ func TestAConsumerWithABareOffsetIsToldOfALaterLog(t *testing.T) {
 	require.NotEmpty(t, r.call(t, 0).fetch("again", [16]byte{}, anyEpoch, 0).RecordBatches)
 	r.makeAgain(t, "again")
 	require.Empty(t, r.call(t, 0).fetch("again", [16]byte{}, anyEpoch, 1).RecordBatches)
-}
-
-// A copy keeps no fingerprints.
-func TestAVeryLateFirstBatchLandsOnceAtAnotherGateway(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "kafka-first-batch-repeats", "the retry has landed again") {
-		return
-	}
-	r := startRig(t, Config{})
-	log := r.create(t, "copied")
-	must(log.Append(bounded(t), []byte("before")))(t)
-	r.backUp(t, "copied")()
-	first := dated(r.call(t, 0).newProducer(), 0, 0, time.Now(), "a")
-	requireCode(t, nil, r.call(t, 0).answer("copied", first).ErrorCode)
-	r.forgetWriters(t, log.Only(0))
-	r.call(t, 1).answer("copied", first)
-	require.Equal(t, []string{"before", "a"}, entries(t, log), "the retry has landed again")
 }
 
 // The requests are those of librdkafka when the answer to a batch is later than its oldest record's timeout.

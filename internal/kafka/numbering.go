@@ -129,7 +129,11 @@ func (n numbering) shutBefore(ctx context.Context, epoch int16) (failure error) 
 
 // used is a writer's next token.
 func (n numbering) used(ctx context.Context, writer string) (uint64, error) {
-	return n.call(ctx, writer, &api.AppendRequest{Batch: &api.Batch{Sequence: math.MaxUint64}, NextAsPosition: true})
+	return n.ask(ctx, writer, math.MaxUint64)
+}
+
+func (n numbering) ask(ctx context.Context, writer string, question uint64) (uint64, error) {
+	return n.call(ctx, writer, &api.AppendRequest{Batch: &api.Batch{Sequence: question}, NextAsPosition: true})
 }
 
 // put sends a note, and reports whether its token now has that very note. Under a used token it writes nothing.

@@ -16,6 +16,9 @@ import (
 //
 // Nothing bounded can do that for ever. A principal's fingerprints are given up when they are too many, and everyone's
 // when the log loses batches. From then on any name may be an old one, and so must come with an epoch.
+//
+// After such a lapse the table keeps fingerprints again. They are complete for a writer that knows
+// that it began later, which may ask for them alone with [api.AskSinceLapse].
 
 const (
 	// maxFingerprints bounds one principal's, and maxFingerprintBytes those of all. That is room for two such principals.
@@ -32,7 +35,8 @@ type fingerprints struct {
 	// of has nil for a principal whose fingerprints have been given up.
 	of    map[batch.PrincipalID]*fingerprintSet
 	bytes int
-	lost  bool
+	// lost is set by a lapse. The sets then have only the names that were forgotten afterwards.
+	lost bool
 }
 
 type fingerprintSet struct {
@@ -50,10 +54,15 @@ func (f *fingerprints) mayHave(id batch.WriterID) bool {
 	return f.givenUp(id.Principal()) || f.next(id) > 0
 }
 
-// givenUp reports whether a principal's forgotten names leave no fingerprints.
+// givenUp reports whether any of a principal's forgotten names may have no fingerprint.
 func (f *fingerprints) givenUp(principal batch.PrincipalID) bool {
+	return f.lost || f.overflowed(principal)
+}
+
+// overflowed reports whether a principal has had too many since the last lapse.
+func (f *fingerprints) overflowed(principal batch.PrincipalID) bool {
 	set, known := f.of[principal]
-	return set == nil && (known || f.lost)
+	return known && set == nil
 }
 
 // next is the sequence number that a name had reached when it was last added, or zero if that is not known.
@@ -65,7 +74,7 @@ func (f *fingerprints) next(id batch.WriterID) uint64 {
 }
 
 func (f *fingerprints) add(id batch.WriterID, next uint64, mostBytes int) {
-	if f.givenUp(id.Principal()) {
+	if f.overflowed(id.Principal()) {
 		return
 	}
 	if set := f.put(id.Principal(), fingerprint(id), next); len(set.inOrder) > maxFingerprints {
@@ -118,10 +127,13 @@ func (f *fingerprints) principals() []batch.PrincipalID {
 
 // appendTo adds the last part of a checkpoint, which is empty until a name has been forgotten:
 //
-//	fingerprints: count of principals, or zero if all are lost; then each principal
+//	fingerprints: zero after a lapse; then, unless there are none, the count of principals, and each principal
 //	principal:    id (4 bytes), count or zero if they were given up, then each fingerprint (8 bytes) and its sequence number
 func (f *fingerprints) appendTo(b []byte) []byte {
-	if len(f.of) == 0 && !f.lost {
+	if f.lost {
+		b = append(b, 0)
+	}
+	if len(f.of) == 0 {
 		return b
 	}
 	b = binary.AppendUvarint(b, uint64(len(f.of)))
@@ -136,11 +148,10 @@ func (f *fingerprints) appendTo(b []byte) []byte {
 }
 
 func (f *fingerprints) decode(d *decoder) {
-	if len(d.rest) == 0 {
+	if d.rest, f.lost = bytes.CutPrefix(d.rest, []byte{0}); len(d.rest) == 0 {
 		return
 	}
-	principals := d.count()
-	for f.lost = principals == 0; principals > 0 && !d.failed; principals-- {
+	for principals := d.count(); principals > 0 && !d.failed; principals-- {
 		principal, n := batch.PrincipalID(d.bytes(len(batch.PrincipalID{}))), d.count()
 		for f.giveUp(principal); n > 0 && !d.failed; n-- {
 			f.put(principal, binary.LittleEndian.Uint64(d.bytes(8)), d.number())

@@ -170,3 +170,33 @@ func TestATokenIsNotRepeatedWithALaterEpochThanItsFirstAttemptHad(t *testing.T) 
 	require.Zero(t, r.Len())
 	require.Equal(t, api.Error_EXPIRED, r.once(retry))
 }
+
+func TestATableKeepsFingerprintsAgainAfterALapse(t *testing.T) {
+	r, room := newForgetfulRig(), Room{AfterLapse: true}
+	sinceLapse := func(w batch.Record) Answer {
+		w.Sequence, r.draft.AfterLapse = api.AskSinceLapse, true
+		return r.send(w)
+	}
+	before, after, other := r.newWriter(0, true), r.newWriter(0, true), r.newWriter(1, true)
+	require.Zero(t, r.once(before))
+	r.Skip(1000)
+	r.takeOver(t)
+	require.Zero(t, r.send(r.withEpoch(after)).Code)
+	require.True(t, r.NeedsTick(room))
+	r.commit(room.Tell(Tick(r.limits.Window+time.Second, 0, r.limits)))
+	require.Zero(t, r.Len())
+	r.takeOver(t)
+
+	require.Equal(t, Expired, r.send(r.withEpoch(after)))
+	require.Equal(t, Expired, r.send(before), "the lapse has been forgotten")
+	require.Equal(t, Answer{Code: api.Error_OUT_OF_SEQUENCE, Value: 1}, sinceLapse(after))
+	require.Equal(t, Answer{Code: api.Error_OUT_OF_SEQUENCE}, sinceLapse(before))
+
+	r.forgetNames(0, maxFingerprints)
+	r.takeOver(t)
+	require.Equal(t, Expired, sinceLapse(after))
+	require.Equal(t, Answer{Code: api.Error_OUT_OF_SEQUENCE}, sinceLapse(other))
+
+	other.Sequence, r.draft.AfterLapse = api.AskSinceLapse, false
+	require.Equal(t, Expired, r.send(other), "this sequencer has the table keep none")
+}

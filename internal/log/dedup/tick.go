@@ -29,20 +29,31 @@ func Tick(elapsed, longestCommit time.Duration, limits Limits) batch.Record {
 
 // Room is what the sequencer's node has memory for, of the things that a table keeps beyond the window and would
 // otherwise never give up. It holds for one batch. A zero is no bound.
-type Room struct{ Named, Unnamed, Fingerprints int }
+type Room struct {
+	Named, Unnamed, Fingerprints int
+	// AfterLapse has a table keep fingerprints after a lapse too. It needs cluster version 5.
+	AfterLapse bool
+}
 
 // Tell adds the room to a tick.
 func (room Room) Tell(tick batch.Record) batch.Record {
 	tick.PipelineStart, tick.ExpectTail = uint64(room.Named), batch.Position(room.Fingerprints)
 	tick.Digest = batch.Digest(min(room.Unnamed, math.MaxInt32))
+	tick.MayNotRaise = room.AfterLapse
 	return tick
+}
+
+// NeedsTick reports whether a batch without a tick could make the table forget a name without the
+// fingerprint that the room asks for.
+func (t *Table) NeedsTick(room Room) bool {
+	return room.AfterLapse && t.forgotten.lost && t.named.count > 0
 }
 
 // within is the lesser of a limit and a part of a [Room].
 func within(limit, room int) int { return min(limit, cmp.Or(room, limit)) }
 
 func (t *Table) tick(r *batch.Record) {
-	t.room = Room{Named: int(r.PipelineStart), Unnamed: int(r.Digest), Fingerprints: int(r.ExpectTail)}
+	t.room = Room{Named: int(r.PipelineStart), Unnamed: int(r.Digest), Fingerprints: int(r.ExpectTail), AfterLapse: r.MayNotRaise}
 	elapsed := time.Duration(r.Sequence).Truncate(TickEvery) // as a checkpoint keeps it
 	t.clock += elapsed
 	t.limits.Window, t.limits.Bytes = time.Duration(r.Epoch), int(r.Settled)

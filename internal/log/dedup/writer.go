@@ -110,7 +110,7 @@ func (t *Table) charge(w *writer, bytes int) {
 
 // drop forgets a writer. Whatever it sends from now on with an epoch that it has used, or with none, is expired.
 func (t *Table) drop(w *writer) {
-	if w.named {
+	if w.named && (!t.forgotten.lost || t.room.AfterLapse) {
 		t.forgotten.add(w.id, w.sequence, within(maxFingerprintBytes, t.room.Fingerprints))
 	}
 	t.horizon = max(t.horizon, w.pastEpoch, 1)

@@ -65,7 +65,7 @@ func (g *Gateway) CountUnsent(log *virtuallog.Log, err error) {
 
 // countAppends takes no answers to mean that the outcome is unknown.
 func (o *outbox) countAppends(r *Request, answers []dedup.Answer, now time.Time) {
-	if len(r.Records) == 1 && r.Records[0].Sequence == math.MaxUint64 {
+	if len(r.Records) == 1 && r.Records[0].Sequence >= api.AskSinceLapse {
 		return // A writer has only asked for its next number.
 	}
 	var acknowledged, entries, bytes uint64

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
+	"github.com/switchyard-log/switchyard/internal/cluster/version"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/flow/window"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
@@ -88,6 +89,8 @@ func (s *Sequencer) prepareDraft(now time.Time) (room dedup.Room) {
 	d.Ceiling, room = s.host.ceiling(s.log.Name(), s.dedupState, now)
 	d.IsCopy, d.Branch, d.Admit = s.Segment.Source != nil, s.log.Chain.ID, s.admitter(now)
 	d.AdminsOnly = s.log.Chain.Policy.AdminsOnly
+	room.AfterLapse = s.host.logs.Store.ClusterVersion() >= version.V5
+	d.AfterLapse = room.AfterLapse
 	return room
 }
 
@@ -97,7 +100,7 @@ func (s *Sequencer) addTick(now time.Time, room dedup.Room) time.Duration {
 		s.lastTick = since // A retry has had no chance while this node was paused.
 	}
 	elapsed := now.Sub(s.lastTick).Truncate(dedup.TickEvery)
-	if elapsed == 0 {
+	if elapsed == 0 && !s.dedupState.table.NeedsTick(room) {
 		return 0
 	}
 	tick := room.Tell(dedup.Tick(max(elapsed, 0), max(s.longestCommit, s.window.Age(now)), s.limits()))

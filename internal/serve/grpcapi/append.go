@@ -3,7 +3,6 @@ package grpcapi
 import (
 	"context"
 	"errors"
-	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,7 +35,7 @@ func (s *Server) Append(ctx context.Context, req *api.AppendRequest) (*api.Appen
 		return nil, err
 	}
 	position, err := s.appendRecord(ctx, log, req, record, share)
-	if req.NextAsPosition && record.Sequence == math.MaxUint64 && api.AsError(err).GetCode() == api.Error_OUT_OF_SEQUENCE {
+	if req.NextAsPosition && record.Sequence >= api.AskSinceLapse && api.AsError(err).GetCode() == api.Error_OUT_OF_SEQUENCE {
 		position = api.AsError(err).Value
 	} else if err != nil {
 		return nil, err

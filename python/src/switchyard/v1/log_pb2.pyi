@@ -166,6 +166,9 @@ class AppendRequest(_message.Message):
     next_as_position: _builtins.bool
     """A batch with the highest sequence number asks for the writer's next one. With this, that
     comes as the position and not with OUT_OF_SEQUENCE, since an error ends a direct connection.
+    The number below the highest asks the same of a name without an epoch, and leaves out whatever
+    came before the log's last lapse (see GetRevisionResponse.lapses). It gets EXPIRED if the log
+    has since had too many of the principal's names to know.
     """
     @_builtins.property
     def writer(self) -> Global___Writer:
