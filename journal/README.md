@@ -46,7 +46,7 @@ A figure is of the build that it names, and [the manual](../docs/performance.md)
 
 **Design**
 
-- Kafka's protocol leaves the gateway two wrong answers: to [a bare offset](bugs/kafka-bare-offset.md), and [records that librdkafka sends anew](bugs/kafka-timeout-repeats-neighbours.md).
+- Kafka's protocol leaves the gateway one wrong answer, to [a bare offset](bugs/kafka-bare-offset.md).
 - `fast` [is weaker than `witnessed` in two cases](fourth-copy.md#what-it-keeps), and a reboot beside a dead node [waits for an operator](bugs/restart-beside-dead-node.md) on three nodes.
 
 ## By subject
@@ -873,7 +873,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [After a restore, the Kafka gateway serves records that the log no longer has](bugs/kafka-serves-replaced-records.md) | A model testing the clients, a wrong answer | Fixed |
 | [The Kafka gateway certifies an old offset for a new history](bugs/kafka-commit-enters-next-history.md) | A model testing the clients, a wrong answer | Fixed |
 | [After a switch-over, a Kafka group has no offset, and skips its backlog](bugs/kafka-group-skips-after-switch-over.md) | A model testing the clients, a wrong answer | Fixed |
-| [An idempotent librdkafka producer's records land many times after a long refusal](bugs/kafka-timeout-repeats-neighbours.md) | A model testing the clients, a wrong answer | **Partly fixed** |
+| [An idempotent librdkafka producer's records land many times after a long refusal](bugs/kafka-timeout-repeats-neighbours.md) | A model testing the clients, a wrong answer | Fixed |
 | [A Kafka group is dead after the loss of its log's end is accepted](bugs/kafka-group-dies-at-accepted-loss.md) | A model testing the clients, a stall | Fixed |
 | [After a second restore from the same disks, Kafka's Java consumer waits for ever](bugs/kafka-epoch-falls-at-second-restore.md) | A model testing the clients, a stall | Fixed |
 | [Clients stay for good at a node that has not heard of their token](bugs/client-stays-at-node-without-its-token.md) | A model testing access, a stall | Fixed |

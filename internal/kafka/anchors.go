@@ -30,30 +30,48 @@ type anchorKey struct {
 // maxAnchors is several times the producers that a log of the default size remembers.
 const maxAnchors = 1 << 17
 
-// anchors has that of each recent producer's next batch. It keeps between one and two times maxAnchors.
+// anchors has that of each recent producer's next batch, and the dates of its last ones.
 type anchors struct {
-	mu           sync.Mutex
-	newer, older map[anchorKey]anchor
-}
-
-func (a *anchors) get(key anchorKey) anchor {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if found, ok := a.newer[key]; ok {
-		return found
-	}
-	return a.older[key]
+	next  recent[anchor]
+	dates recent[dates]
 }
 
 // advance ignores the anchor that a retry gives.
 func (a *anchors) advance(key anchorKey, next anchor) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if next.token <= max(a.newer[key].token, a.older[key].token) {
-		return
+	a.next.update(key, maxAnchors, func(last anchor) anchor {
+		if next.token <= last.token {
+			return last
+		}
+		return next
+	})
+}
+
+// recent has a value for each producer that has been active lately.
+type recent[V any] struct {
+	mu           sync.Mutex
+	newer, older map[anchorKey]V
+}
+
+func (r *recent[V]) get(key anchorKey) V {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.find(key)
+}
+
+func (r *recent[V]) find(key anchorKey) V {
+	if found, ok := r.newer[key]; ok {
+		return found
 	}
-	if a.newer == nil || len(a.newer) >= maxAnchors {
-		a.newer, a.older = map[anchorKey]anchor{}, a.newer
+	return r.older[key]
+}
+
+// update keeps the values of between keep and twice as many producers.
+func (r *recent[V]) update(key anchorKey, keep int, change func(V) V) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	value := change(r.find(key))
+	if r.newer == nil || len(r.newer) >= keep {
+		r.newer, r.older = map[anchorKey]V{}, r.newer
 	}
-	a.newer[key] = next
+	r.newer[key] = value
 }

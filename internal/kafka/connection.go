@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -49,6 +50,8 @@ type connection struct {
 	histories  map[string]int32     // by topic: the leader epoch in which it last got or committed a group's offset
 	fetchable  signal               // a follower has more
 	background sync.WaitGroup       // the followers, and the check of the access token
+
+	mayRenumber atomic.Bool // see [mayRenumber]
 }
 
 func (g *gateway) newConnection(ctx context.Context, socket net.Conn) *connection {
@@ -138,6 +141,7 @@ func (c *connection) handle(request kmsg.Request) kmsg.Response {
 	defer cancel()
 	switch r := request.(type) {
 	case *kmsg.ApiVersionsRequest:
+		c.mayRenumber.Store(mayRenumber(r.ClientSoftwareName))
 		return listVersions(r)
 	case *kmsg.MetadataRequest:
 		return c.metadata(ctx, r)

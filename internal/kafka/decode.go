@@ -39,6 +39,10 @@ type batch struct {
 	producer   int64
 	epoch      int16
 	first, end int32
+	// These are the timestamp of its first record, and the highest.
+	firstTime, newest int64
+	// mayRenumber is [mayRenumber] of its client.
+	mayRenumber bool
 }
 
 // A scratch is the memory in which one batch is decoded.
@@ -80,6 +84,7 @@ func (s *scratch) decode(raw []byte) (batch, error) {
 
 	s.batch, s.envelopes = client.Batch{Entries: s.batch.Entries[:0], Tags: s.batch.Tags[:0]}, s.envelopes[:0]
 	in, size := kbin.Reader{Src: records}, api.TagBytes(int(head.NumRecords))
+	b := batch{producer: head.ProducerID, epoch: head.ProducerEpoch, first: head.FirstSequence}
 	for i := range head.NumRecords {
 		one := kbin.Reader{Src: in.Span(int(in.Varint()))}
 		one.Int8() // Its attributes are unused.
@@ -87,6 +92,9 @@ func (s *scratch) decode(raw []byte) (batch, error) {
 		r, ok := parseRecord(time, one.Src)
 		if !ok || index != i {
 			return batch{}, refuse(kerr.InvalidRecord, "record %d of the batch is malformed", i)
+		}
+		if b.newest = max(b.newest, time); i == 0 {
+			b.firstTime, b.newest = time, time
 		}
 		s.envelopes = r.addTo(&s.batch, s.envelopes)
 		size += len(s.batch.Entries[i])
@@ -97,7 +105,8 @@ func (s *scratch) decode(raw []byte) (batch, error) {
 		return batch{}, tooLarge(&head)
 	}
 	const wrap = 1<<31 - 1 // Kafka's numbers go on from there to 0.
-	return batch{s.batch, size, head.ProducerID, head.ProducerEpoch, head.FirstSequence, (head.FirstSequence + head.NumRecords) & wrap}, nil
+	b.Batch, b.bytes, b.end = s.batch, size, (head.FirstSequence+head.NumRecords)&wrap
+	return b, nil
 }
 
 // tooLarge picks the error. After MESSAGE_TOO_LARGE, Java's producer packs the records again

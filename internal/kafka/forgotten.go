@@ -31,7 +31,7 @@ var errTooManyProducers = refuse(kerr.ProducerFenced, "the log has had too many 
 	"use another principal's access token or a copy of the log, or set enable.idempotence=false")
 
 func (n numbering) errBarred() error {
-	return refuse(kerr.ProducerFenced, "the log may have forgotten producer %d, so its unanswered batches may or may not have landed: read the topic, and start a new producer", n.producer)
+	return refuse(kerr.ProducerFenced, "the gateway cannot tell whether the unanswered records of producer %d have landed: read the topic, and start a new producer", n.producer)
 }
 
 // barredName is that of a note about the producer. Having a name of its own, it has a fingerprint too.

@@ -85,6 +85,7 @@ func (c *connection) send(ctx context.Context, log *client.Log, raw []byte) outc
 	if err != nil {
 		return known(0, err)
 	}
+	b.mayRenumber = c.mayRenumber.Load()
 
 	p := c.producers[log.Name()]
 	if p == nil || !p.expects(b) {

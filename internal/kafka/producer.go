@@ -45,7 +45,10 @@ func openProducer(ctx context.Context, cluster *client.Client, anchors *anchors,
 	if err != nil {
 		return nil, err
 	}
-	token, used, err := n.place(ctx, b, anchors.get(anchorKey{n.logID, b.producer, b.epoch}), oldest)
+	token, used, err := n.place(ctx, b, anchors.next.get(anchorKey{n.logID, b.producer, b.epoch}), oldest)
+	if err == nil && used == 0 && b.mayRenumber {
+		err = n.judgeRenumbered(ctx, b, anchors)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -67,11 +70,15 @@ func (p *producer) send(ctx context.Context, b batch, release func()) outcome {
 	if p.ends == nil {
 		return p.start(ctx, p.batches, b.Batch, func(error) { release() })
 	}
+	key := anchorKey{p.numbering.logID, p.id, p.epoch}
+	if b.mayRenumber && p.replays == 0 { // A replay may differ from the batch that has landed.
+		p.anchors.dates.update(key, maxDated, func(d dates) dates { return d.with(p.token, b) })
+	}
 	p.token++
 	next := anchor{p.token, b.end}
 	answered := func(err error) {
 		if release(); err == nil {
-			p.anchors.advance(anchorKey{p.numbering.logID, p.id, p.epoch}, next)
+			p.anchors.advance(key, next)
 		}
 	}
 	noted := p.start(ctx, p.ends, endNote(b.end), nil)

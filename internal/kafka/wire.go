@@ -57,8 +57,10 @@ func decodeRequest(frame []byte) (r request, err error) {
 	switch {
 	case !in.Ok():
 		return r, fmt.Errorf("a request's header: %w", in.Complete())
-	case key == kmsg.ApiVersions: // Any version of it gets an answer, and its body says nothing that is needed.
-		r.body = &kmsg.ApiVersionsRequest{Version: version}
+	case key == kmsg.ApiVersions: // Any version of it gets an answer, even one whose body cannot be read.
+		if r.body = key.Request(); len(frame) > maxSmallBytes || decodeBody(in, r.body, version) != nil {
+			r.body = &kmsg.ApiVersionsRequest{Version: version}
+		}
 		return r, nil
 	case !known || version < served[0] || version > served[1]:
 		return r, fmt.Errorf("version %d of call %d, %s, is not supported", version, key, key.Name())
@@ -68,18 +70,22 @@ func decodeRequest(frame []byte) (r request, err error) {
 		err = fmt.Errorf("%d bytes are over the limit of %d", len(frame), maxSmallBytes)
 	default:
 		r.body = key.Request()
-		if r.body.SetVersion(version); r.body.IsFlexible() {
-			for tags := in.Uvarint(); tags > 0 && in.Ok(); tags-- {
-				in.Uvarint()
-				in.Span(int(in.Uvarint()))
-			}
-		}
-		err = r.body.ReadFrom(in.Src)
+		err = decodeBody(in, r.body, version)
 	}
 	if err != nil {
 		return r, fmt.Errorf("%s: %w", key.Name(), err)
 	}
 	return r, nil
+}
+
+func decodeBody(in *kbin.Reader, body kmsg.Request, version int16) error {
+	if body.SetVersion(version); body.IsFlexible() {
+		for tags := in.Uvarint(); tags > 0 && in.Ok(); tags-- {
+			in.Uvarint()
+			in.Span(int(in.Uvarint()))
+		}
+	}
+	return body.ReadFrom(in.Src)
 }
 
 // decodeProduce does what kmsg would, but allocates for no more than maxPartitions.

@@ -195,10 +195,22 @@ func TestARestartedWriterDoesNotRenewItsWayPastALateToken(t *testing.T) {
 	requireOnceAmong(t, readAll(t, log), "second")
 }
 
-// As above, with two late tokens, on a log that has had a loss accepted and so keeps no fingerprints.
+// At cluster version 4, a log that has had a loss accepted keeps no fingerprints.
 func TestAFreshEpochDoesNotMakeAForgottenTokenNewWhereNoFingerprintsAreKept(t *testing.T) {
 	t.Parallel()
-	c := start(t, five())
+	config := five()
+	config.NodeArgs = append(config.NodeArgs, "--initial-cluster-version", "4")
+	lateTokensAfterALoss(t, config)
+}
+
+func TestAFreshEpochDoesNotMakeAForgottenTokenNewAfterALoss(t *testing.T) {
+	t.Parallel()
+	lateTokensAfterALoss(t, five())
+}
+
+// lateTokensAfterALoss has a restarted writer send two tokens that its earlier run has used.
+func lateTokensAfterALoss(t *testing.T, config localcluster.Config) {
+	c := start(t, config)
 	c.awaitAllHealthy(t)
 	log := c.createLogOfShortMemory(t, &api.Layout{Nodes: []string{"n1", "n2", "n3"}})
 	must(log.Append(bounded(t), []byte("kept")))(t)
