@@ -8,11 +8,11 @@ import (
 	"github.com/switchyard-log/switchyard/loglet"
 )
 
-// sameHistory reports whether a chain is sure to have the archives, relinks and salvages that were recorded for an earlier one.
+// sameHistory reports whether a chain is sure to have the archives, relinks, gaps and salvages that were recorded for an earlier one.
 // Finding those takes a walk over every segment. Each trim and each new cursor waits for a manifest, and a busy log has rolled
 // since the last. So this looks only at what has changed, and says no unless that is ordinary.
 func sameHistory(was, now *chain.Chain, recorded LogRecord) bool {
-	if urgent(was, now) || was.Rebuild != now.Rebuild || recorded.Version != was.Version || len(recorded.Relinks)+len(recorded.Salvages) > 0 ||
+	if urgent(was, now) || was.Rebuild != now.Rebuild || recorded.Version != was.Version || len(recorded.Relinks)+len(recorded.Gaps)+len(recorded.Salvages) > 0 ||
 		now.LostTo > now.Trim || now.Segments.At(0).Start > now.Trim {
 		return false
 	}

@@ -165,6 +165,8 @@ type LogRecord struct {
 	Stop           chain.Stop           `json:"stop,omitzero"`
 	// Relinks correct the descriptions that an accepted loss has made untrue.
 	Relinks []Relink `json:"relinks,omitempty"`
+	// Gaps are the ranges between its segments that were given up.
+	Gaps []Gap `json:"gaps,omitempty"`
 	// Salvages has each [chain.Segment.Salvages] that is not zero, by the segment's ID.
 	Salvages map[uint64]int `json:"salvages,omitempty"`
 	// Archives are the places, other than the nodes, that hold its segments or are about to.

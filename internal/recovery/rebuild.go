@@ -25,6 +25,7 @@
 //	rivals.go                 which of a segment's copies in two archives is kept
 //	walk.go                   the chain
 //	relink.go                 the links that an accepted loss has changed since they were written
+//	gaps.go                   the positions that were given up, whichever segments are found
 //	salvage.go                which copies of a segment count, if some have fillers
 //	tail.go                   where its last segment ends, and whether the log may go on from there
 //	holders.go                how the fourth copies extend that segment

@@ -355,6 +355,7 @@ func withLosses(t *loop.Task, record LogRecord, c *chain.Chain) LogRecord {
 	record.Salvages = withSalvages(t, record.Salvages, c)
 	if c.Recovery.Inventoried && !c.Recovery.Misfit && c.LostTo > 0 {
 		record.LostTo, record.Relinks = max(record.LostTo, c.LostTo), withRelinks(record.Relinks, relinksOf(t, c))
+		record.Gaps = withGaps(record.Gaps, gapsOf(t, c))
 	}
 	return record
 }
@@ -393,12 +394,13 @@ func (b *Recorder) recordLog(t *loop.Task, c *chain.Chain, old LogRecord) LogRec
 		record.Open = old.Open // An earlier incarnation had heard more.
 	}
 	if was := b.recorded[c.Name]; was == c || sameHistory(was, c, old) {
-		record.Archives, record.Relinks, record.Salvages = old.Archives, old.Relinks, old.Salvages
+		record.Archives, record.Relinks, record.Gaps, record.Salvages = old.Archives, old.Relinks, old.Gaps, old.Salvages
 	} else {
-		record.Archives, record.Relinks, record.Salvages = archivesOf(t, c), relinksOf(t, c), withSalvages(t, nil, c)
+		record.Archives, record.Relinks, record.Gaps, record.Salvages = archivesOf(t, c), relinksOf(t, c), gapsOf(t, c), withSalvages(t, nil, c)
 		if c.Seeking(t.Breathe) && old.leadsTo(c) {
 			// The chain cannot show what had been given up in the segments that it lacks.
 			record.Relinks, record.Salvages = withRelinks(old.Relinks, record.Relinks), withSalvages(t, old.Salvages, c)
+			record.Gaps = withGaps(soughtGaps(old.Gaps, c), record.Gaps)
 		}
 	}
 	return record

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
-	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -34,11 +33,7 @@ func relinksOf(t *loop.Task, c *chain.Chain) (all []Relink) {
 			continue
 		}
 		if (shortened || reached < s.Start) && !s.Unplaced() {
-			relink := Relink{ID: s.ID}
-			if previous != nil {
-				relink.Previous = &chain.Link{Number: previous.Number, ID: previous.ID, End: *previous.End}
-			}
-			all = append(all, relink)
+			all = append(all, Relink{ID: s.ID, Previous: linkTo(previous)})
 		}
 		if s.End != nil {
 			previous, shortened, reached = s, s.Shortened, s.End.Position
@@ -47,14 +42,28 @@ func relinksOf(t *loop.Task, c *chain.Chain) (all []Relink) {
 	return all
 }
 
+// linkTo returns the link to a sealed segment, if there is one.
+func linkTo(s *chain.Segment) *chain.Link {
+	if s == nil {
+		return nil
+	}
+	return &chain.Link{Number: s.Number, ID: s.ID, End: *s.End}
+}
+
 // withRelinks returns a list that has the earlier link for each segment of two.
 func withRelinks(recorded, more []Relink) []Relink {
+	return withEarliest(recorded, more, func(r Relink) (uint64, *chain.Link) { return r.ID, r.Previous })
+}
+
+// withEarliest merges two lists. Of the items with one key, it keeps that whose link ends soonest.
+func withEarliest[T any, K comparable](recorded, more []T, parts func(T) (K, *chain.Link)) []T {
 	all := slices.Clone(recorded)
-	for _, r := range more {
-		if i := slices.IndexFunc(all, func(old Relink) bool { return old.ID == r.ID }); i < 0 {
-			all = append(all, r)
-		} else if endsSooner(r.Previous, all[i].Previous) {
-			all[i] = r
+	for _, item := range more {
+		key, link := parts(item)
+		if i := slices.IndexFunc(all, func(old T) bool { k, _ := parts(old); return k == key }); i < 0 {
+			all = append(all, item)
+		} else if _, old := parts(all[i]); endsSooner(link, old) {
+			all[i] = item
 		}
 	}
 	return all
@@ -72,37 +81,17 @@ func (l *logEvidence) relink(s *chain.Segment) (link *chain.Link, found bool) {
 	return link, found
 }
 
-// wasGivenUp reports whether a relink is known to pass over a segment that no link leads to, and
-// that lies before a missing one. A relink has no number, so only other links can place its segment.
+// wasGivenUp reports whether a relink passes over a segment that no link leads to, and that lies
+// before a missing one. That is all that the manifests of earlier releases, which have no [Gap], show.
 func (w *walk) wasGivenUp(s *chain.Segment, missing chain.Link) bool {
 	passesOver := func(r Relink) bool {
 		if r.ID == s.ID || r.Previous != nil && r.Previous.Number >= s.Number {
 			return false
-		} else if d := w.e.segment(r.ID).description; d != nil {
-			return later(&d.Segment, s)
 		}
-		for d := w.e.segment(s.ID).description; d != nil && r.ID != missing.ID; d = w.e.segment(d.Previous.ID).description {
-			if d.Previous == nil || r.Previous != nil && d.Previous.Number <= r.Previous.Number {
-				return true // The links lead back past the loss, and the relink's segment is not among them.
-			} else if d.Previous.ID == r.ID || d.Previous.Number >= d.Segment.Number {
-				break
-			}
-		}
-		return r.ID == missing.ID
+		d := w.e.segment(r.ID).description
+		return r.ID == missing.ID || d != nil && later(&d.Segment, s)
 	}
 	return s.Start < w.head.LostTo && slices.ContainsFunc(w.records, func(record LogRecord) bool { return slices.ContainsFunc(record.Relinks, passesOver) })
-}
-
-// uncut lowers a boundary of a segment to where an accepted loss has ended it, if that is sooner.
-func (w *walk) uncut(s *chain.Segment, end batch.Boundary) batch.Boundary {
-	for _, record := range w.records {
-		for _, r := range record.Relinks {
-			if r.Previous != nil && r.Previous.ID == s.ID && r.Previous.End.Offset < end.Offset {
-				end = r.Previous.End
-			}
-		}
-	}
-	return end
 }
 
 // endsSooner reports whether link a keeps less of a log than b. A nil link keeps nothing.

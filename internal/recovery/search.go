@@ -138,7 +138,7 @@ func (r *Rebuilder) search(t *loop.Task, e *evidence, c *chain.Chain) error {
 		unlinked := e.unlinkedSegments(l, true)
 		l.leaveOut(func(s *traces) bool { return slices.Contains(unlinked, s) })
 	}
-	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t, head: c.Head, showing: map[string]bool{}}
+	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t, head: c.Head, gaps: l.knownGaps(t), showing: map[string]bool{}}
 	if next, err := w.searchChain(c); err != nil { // The nodes set those copies aside once the loss is accepted.
 		r.logger.Warn("what has been found of a restored log does not fit into its chain", "log", c.Name, "error", err)
 	} else if !bytes.Equal(soughtIn(t, next), soughtIn(t, c)) {
@@ -205,6 +205,7 @@ walking:
 		}
 	}
 	change.Head.First = change.Segments[0].Number
+	change.Head.LostTo = max(c.LostTo, w.gapBelow(c.Open().Start).To) // Only a late node may have heard of a loss.
 	if d := c.Dropped; d != nil && d.Number >= change.Head.First {
 		change.Head.Dropped = nil
 	}
@@ -223,28 +224,34 @@ func (w *walk) relocated(s *chain.Segment) *chain.Segment {
 	return found
 }
 
-// cross adds what has been found of a stand-in's stretch, and the segment before it. It adds nothing,
-// and reports that, if this would undo an accepted loss or does not lead to that segment.
+// cross adds what has been found of a stand-in's stretch, and the segment before it unless a loss lies
+// between them. It adds nothing, and reports that, if this would undo an accepted loss or does not lead to that segment.
 func (w *walk) cross(c *chain.Chain, gap *chain.Segment) bool {
 	before := c.Segment(gap.Number - 1)
 	for before != nil && before.Empty() {
 		before = c.Segment(before.Number - 1)
 	}
-	if before == nil && gap.Start > c.Trim || before != nil && (c.StandInAfter(before) == nil || before.End.Position < gap.Start) {
+	adjoins := before != nil && before.End.Position == gap.Start
+	if adjoins && c.StandInAfter(before) == nil {
 		return false
 	}
 	later := w.segments
 	w.segments = slices.Clone(later[:len(later)-int(c.NextWritten(gap).Number-gap.Number-1)]) // The walk adds the empty ones again.
-	if w.floor, w.head.Trim = before, c.Trim; before != nil {
+	switch w.floor = before; {
+	case before == nil:
+		w.head.Trim = max(c.Trim, gap.Start)
+	case adjoins:
 		w.head.Trim = 0 // The walk must reach that segment, even if all that the chain has of it is trimmed.
+	default:
+		w.head.Trim = gap.Start
 	}
 	w.walkBack()
 	reached := w.segments[len(w.segments)-1]
-	if reached.Number > gap.Number || before != nil && (reached.ID != before.ID || reached.End.Offset < before.End.Offset) {
+	if reached.Number > gap.Number || adjoins && (reached.ID != before.ID || reached.End.Offset < before.End.Offset) {
 		w.segments = later
 		return false
 	}
-	if before != nil && len(before.Nodes()) == 0 && !before.Sought { // Its earlier copies may be garbage.
+	if adjoins && len(before.Nodes()) == 0 && !before.Sought { // Its earlier copies may be garbage.
 		reached.Placement, reached.Moving, reached.Whole, reached.Sought = before.Placement, before.Moving, before.Whole, false
 	}
 	return true

@@ -293,7 +293,7 @@ func (e *evidence) count(members []loglet.Member) (present, unharmed int) {
 	return present, unharmed
 }
 
-// committed returns the highest boundary of a segment that is known to have been in the chain.
+// committed returns the highest boundary of a segment that is known to have been in the chain, and not to have been given up.
 func (w *walk) committed(s *chain.Segment) batch.Boundary {
 	end := s.Beginning()
 	raise := func(boundary *batch.Boundary) {
@@ -310,6 +310,11 @@ func (w *walk) committed(s *chain.Segment) batch.Boundary {
 			raise(&record.Open.End)
 		}
 	}
+	for _, g := range w.gaps {
+		if g.Previous != nil && g.Previous.ID == s.ID {
+			raise(&g.Previous.End)
+		}
+	}
 	for _, a := range w.e.segment(s.ID).assemblies(endless, s.Placement) {
 		for _, commit := range slices.Compact([]loglet.Offset{min(a.commit(), a.tail(1)), min(a.commit(), a.extent())}) {
 			if commit > end.Offset {
@@ -320,7 +325,7 @@ func (w *walk) committed(s *chain.Segment) batch.Boundary {
 			}
 		}
 	}
-	return end
+	return w.uncut(s, end)
 }
 
 // highestReadable returns the boundary at offset high. If the batch before that is damaged, it

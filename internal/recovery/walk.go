@@ -22,6 +22,8 @@ type walk struct {
 
 	head     chain.Head
 	recovery chain.Recovery
+	// gaps are those that the log is known to have. See gaps.go.
+	gaps []Gap
 	// reopening is set in a walk that tries to do without one machine, and stays set if the last segment allows that.
 	reopening bool
 	// segments are those so far, last first.
@@ -40,7 +42,7 @@ type walk struct {
 
 // walkLog walks one log's chain.
 func (r *Rebuilder) walkLog(t *loop.Task, e *evidence, l *logEvidence, reopening bool) *walk {
-	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t, reopening: reopening, showing: map[string]bool{}}
+	w := &walk{Rebuilder: r, logEvidence: l, e: e, t: t, gaps: l.knownGaps(t), reopening: reopening, showing: map[string]bool{}}
 	last := w.findLast()
 	w.makeHead(last)
 	w.ruleOutLostHistory()
@@ -283,7 +285,7 @@ func (w *walk) walkBack() {
 		}
 		s, whole := w.sealed(*link)
 		// The next sequencer starts from the last checkpoint, so that one is needed even if it is trimmed.
-		needed := !slices.ContainsFunc(w.segments, func(s *chain.Segment) bool {
+		needed := w.floor == nil && !slices.ContainsFunc(w.segments, func(s *chain.Segment) bool {
 			end := cmp.Or(s.End, s.Restored)
 			return end != nil && end.Checkpointed()
 		})
@@ -313,8 +315,16 @@ func (w *walk) walkBack() {
 }
 
 // previous returns the link to the last segment before s that is not empty, or nil if there is none.
-// The chain in the store comes first, since it has the losses that an operator has accepted.
 func (w *walk) previous(s *chain.Segment) *chain.Link {
+	if g := w.gapBelow(s.Start); s.Unplaced() && g.To == s.Start && g.To > 0 {
+		return w.outOfGaps(g.Previous)
+	}
+	return w.outOfGaps(w.recordedLink(s))
+}
+
+// recordedLink is [walk.previous] by the links alone.
+// The chain in the store comes first, since it has the losses that an operator has accepted.
+func (w *walk) recordedLink(s *chain.Segment) *chain.Link {
 	var described *chain.Link
 	if d := w.e.segment(s.ID).description; d != nil && d.Segment.Start == s.Start { // Or else one of the two is a remnant's.
 		described = d.Previous
@@ -496,6 +506,8 @@ func (w *walk) bridge(link chain.Link) {
 		}
 		w.prepend(gap)
 		w.recovery.Missing = &gap.Start
+	} else if before == nil {
+		w.skipped = gap // It follows a loss.
 	}
 	w.prependBefore(before, whole)
 }
@@ -517,8 +529,10 @@ func (w *walk) prependBefore(before *chain.Segment, whole bool) {
 }
 
 // standIn returns one for such a stretch, and the segment before it as [walk.sealed] does, if there is one.
-// That has lost its successor, so it is trusted only up to its commit point.
+// That has lost its successor, so it is trusted only up to its commit point. A stand-in reaches
+// back no further than a loss, and the walk then goes on before that.
 func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool) {
+	lostTo := w.gapBelow(link.End.Position).To
 	var earlier []*chain.Segment
 	for _, s := range w.described {
 		earlier = append(earlier, &s.description.Segment)
@@ -527,13 +541,13 @@ func (w *walk) standIn(link chain.Link) (gap, before *chain.Segment, whole bool)
 		earlier = slices.AppendSeq(earlier, w.known.Segments.All())
 	}
 	earlier = slices.DeleteFunc(earlier, func(s *chain.Segment) bool {
-		return s.Number >= link.Number || s.Start > link.End.Position || s.Empty() || s.Unplaced() || w.emptied(s) || w.wasGivenUp(s, link)
+		return s.Number >= link.Number || s.Start < lostTo || s.Start > link.End.Position || s.Empty() || s.Unplaced() || w.emptied(s) || w.wasGivenUp(s, link)
 	})
 	slices.SortStableFunc(earlier, func(a, b *chain.Segment) int { return compareBools(later(b, a), later(a, b)) })
 
-	gap = &chain.Segment{Number: link.Number, ID: link.ID, Start: w.head.Trim, End: &link.End}
+	gap = &chain.Segment{Number: link.Number, ID: link.ID, Start: max(w.head.Trim, lostTo), End: &link.End}
 	for _, s := range earlier {
-		if end := w.uncut(s, w.committed(s)); end.Offset > 0 && end.Position <= link.End.Position {
+		if end := w.committed(s); end.Offset > 0 && end.Position <= link.End.Position {
 			if end.Position > w.head.Trim {
 				before, whole = w.sealed(chain.Link{Number: s.Number, ID: s.ID, End: end})
 				gap.Start, gap.StartTime, before.Restored = end.Position, end.Time, &end

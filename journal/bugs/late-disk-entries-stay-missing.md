@@ -14,13 +14,13 @@ Found by a model testing the operator's tools, a loss. **Partly fixed.**
   - The sweep could run before the manifest had marked a late disk's copies, and then moved them only at the next start.
 - **A bug of the first draft.** A segment that had been given up before the restore came back with its machines, if its successor was still missing. The manifests had dropped its relink once the log went on, and `walk.standIn` never looked at relinks. A recovering log had the second half too.
 - **What a second model found in the fix.**
-  - That look at the relinks doubted too much, and left an intact segment out if any earlier relink's segment was missing. A segment is now left out only if links prove that it was given up.
+  - That look at the relinks doubted too much, and left an intact segment out if any earlier relink's segment was missing. The manifests now [record the positions that were given up](old-backup-undoes-loss.md).
   - A late archive's segments that no link leads to may be a clone's, and were given up in silence. They now count as unproven, so `accept-loss` reports, saves and keeps them. Only a restore with `--from detached` puts them back.
   - `accept-loss` did not wait for an archive that is slow to list, nor notice a late node that came up just before its write. Nor was it refused while a late member of the `etcd` protocol was held back. None of the three has a test of its own.
   - While another old node was absent, a late node retired before it had set aside what was given up. It now does that first. Until it retires or every old node has answered, `given-up list` still does not show those copies.
   - A dead node that had missed the restore could retire, and then never bring its entries back.
 - **What is left.** That gap in `given-up list`, which `TestALateNodeSetsAsideWhatWasGivenUpThoughAnotherStaysAway` shows and is marked for. No entry is lost by it.
-- **Not tried.** A search does not list the `etcd` protocol again once that has answered. A segment that was given up before the restore may return if the segments on both sides of it are missing.
+- **Not tried.** A search does not list the `etcd` protocol again once that has answered.
 - **Rejected.** Refusing to give up a log's end while it has a stand-in is a few lines. But the operator would have to give up entries that were about to return, only to get the log going.
   An ordinary change to the chain cannot add segments before its first, nor thousands at once.
 - **Tests.** `internal/control/repair/latecomers_test.go`, and `TestWhatALateHolderHasOfAMissingSegmentStaysInTheLog` in `test/sim`.

@@ -1,9 +1,18 @@
 # A restore from a backup that is older than an accepted loss can undo that loss
 
-Found by a model attacking the search for late entries, a wrong answer. **Open.**
+Found by a model attacking the search for late entries, a wrong answer and a loss. Fixed.
 
-- **How it shows.** A backup is made while segment X is open. X's replicas die, and its loss is accepted. The backup is then restored without the nodes of the segment after X.
-  X's positions block readers where they should answer `LOST`. In one run on real processes, with two logs, they gave their entries again once one of X's nodes returned. That run had no control, and came before the last changes to the search.
-- **Cause, not confirmed.** The record of the loss names only the segment after X, and that is missing. So the rebuild cannot tell where the loss ends, and takes X for intact, or its positions for part of the missing stretch.
-- **To try.** Let that record carry the range that was given up. It was found too late to try.
-- **Test.** `TestALossStaysThroughARestoreFromABackupThatHasItsSegmentOpen` is marked. It shows the blocked read, and not the entries' return.
+- **How it showed.** A backup is made while segment X is open. X's replicas die, and its loss is accepted. The backup is then restored without the nodes of the segment after X.
+  X's positions blocked readers where they should answer `LOST`, and gave their entries again once one of X's nodes returned.
+  A second run on real processes showed worse. When the missing nodes came too, their segments no longer fitted behind X, so they stayed missing, and `accept-loss` gave up intact entries.
+- **Cause.** A manifest recorded a loss only as a corrected link of the segment after it. With that segment missing, nothing said where the loss ended, and `walk.standIn` guessed from other links.
+  Each of two earlier guesses had erred in one direction.
+- **Fix.** The manifests record each gap by its positions, with the link to the segment before it. No walk follows a link into a gap, takes a commit point inside one, or stretches a stand-in across one.
+  A stand-in may therefore begin at a gap's end, and the search now fills such a stand-in too. It used to refuse.
+- **The same mistake elsewhere.**
+  - No backup is needed. If X's nodes returned and every later segment was missing, X was the log's last segment, and its entries could be read while the log was recovering.
+  - A gap before a stand-in had no record at all, since a stand-in has no link.
+- **Removed.** The guess that followed links backwards. Two exact cases stay, for manifests that an earlier release wrote.
+- **Rejected.** Putting the range into the link's own record. A stand-in has no ID to file it under, and an earlier build would misread a record without one.
+- **Tests.** `internal/control/repair/final_test.go`. Its seeded stories take a scattered log through two restores, and want `LOST` at exactly the positions that were given up. Two of the first twelve failed before the fix, and 80 pass with it.
+- **Cost.** About 100 bytes in each manifest for each gap that is not yet trimmed. Earlier releases ignore the field.

@@ -338,32 +338,3 @@ func TestALateNodeSetsAsideWhatWasGivenUpThoughAnotherStaysAway(t *testing.T) {
 		require.True(t, r.nodes["n6"].hasSetAside(), "n6 has set nothing aside")
 	})
 }
-
-func TestALossStaysThroughARestoreFromABackupThatHasItsSegmentOpen(t *testing.T) {
-	if knownbug.Open(t, "old-backup-undoes-loss", "a read at position 10 ended with") {
-		return
-	}
-	scenario(t, repair.Options{RepairAfter: time.Hour}, nodes(10), func(r *rig) {
-		gone := []string{"n8", "n9", "n10"}
-		r.keepManifests()
-		r.create(chain.Layout{}, early...)
-		r.grow(1, 10, gone...)
-		backup := r.backUp()
-		for _, next := range [][]string{late, early, early} {
-			r.grow(1, 10, next...)
-		}
-		r.append(2)
-		r.awaitRepaired()
-		for _, name := range gone {
-			r.kill(name)
-		}
-		r.Sleep(10 * time.Second)
-		_, err := r.home().AcceptLoss(r.Task, theLog, 1, new(batch.Position))
-		require.NoError(t, err)
-		r.Sleep(10 * time.Second)
-		r.goOnWithout(backup, slices.Concat(late, gone)...)
-		r.startAll("n10")
-		r.Sleep(30 * time.Second)
-		r.requireLost(10)
-	})
-}

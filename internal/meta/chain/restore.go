@@ -148,7 +148,7 @@ func (s *Segment) Unplaced() bool { return s.Placement.ID == 0 && !s.Empty() }
 
 // Provisional reports whether a segment's bounds are a rebuild's guess, which a node that answers later may correct.
 func (c *Chain) Provisional(s *Segment) bool {
-	return s.Unplaced() || s.End != nil && s.Restored != nil && (c.Recovery != nil || c.NextWritten(s).Unplaced()) || s.Unseen && c.Recovery != nil
+	return s.Unplaced() || s.End != nil && s.Restored != nil && (c.Recovery != nil || c.NextWritten(s).Unplaced() && c.NextWritten(s).Start == s.End.Position) || s.Unseen && c.Recovery != nil
 }
 
 // NextWritten returns the first segment after a sealed one that is not empty.

@@ -26,14 +26,14 @@ func (c *Chain) Seeking(breathe func(int)) bool {
 	return false
 }
 
-// StandInAfter returns the stand-in that follows a sealed segment, unless that is trimmed or given up.
+// StandInAfter returns the stand-in that adjoins a sealed segment, unless that is trimmed or given up.
 // The segment then ends at its commit point, and its copies may have the stand-in's first positions.
 func (c *Chain) StandInAfter(s *Segment) *Segment {
 	if now := c.Segment(s.Number); now == nil || now.End == nil || s.Restored == nil {
 		return nil
 	}
 	next := c.NextWritten(s)
-	if !next.Unplaced() || next.AcceptedEnd != nil || next.End != nil && next.End.Position <= c.Trim {
+	if !next.Unplaced() || next.Start > s.End.Position || next.AcceptedEnd != nil || next.End != nil && next.End.Position <= c.Trim {
 		return nil
 	}
 	return next
