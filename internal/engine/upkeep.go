@@ -203,7 +203,8 @@ func (e *Engine) AcceptLossKeeping(t *loop.Task, ref Ref, number uint64, giveUp 
 		if err := e.Rebuilder.Search(t, log.Chain); err != nil {
 			return lost, err
 		} else if s.Unplaced() { // Nothing says which protocol had it.
-			if err := e.Repairer.EtcdOpened(t); err != nil {
+			stillAbsent := e.Repairer.StillAbsent(log.Chain, s) // A node that comes meanwhile has not been searched.
+			if err := cmp.Or(e.Repairer.EtcdOpened(t), stillAbsent()); err != nil {
 				return lost, err
 			}
 		}

@@ -116,7 +116,7 @@ func (r *Rebuilder) search(t *loop.Task, e *evidence, c *chain.Chain) error {
 	for name := range e.answered {
 		view.incarnations[name] = r.nodes[name].incarnation
 	}
-	for _, s := range l.described {
+	for _, s := range slices.Concat(l.described, l.leftOut) {
 		view.stored += len(s.stored)
 	}
 	if was := r.searched[c.ID]; was.stored == view.stored && maps.Equal(was.incarnations, view.incarnations) {

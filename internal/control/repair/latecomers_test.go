@@ -273,22 +273,20 @@ func TestALateArchivesSegmentsThatNoLinkLeadsToAreSavedBeforeTheyAreGivenUp(t *t
 	scenario(t, repair.Options{}, nodes(7), func(r *rig) {
 		dir, away := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "away")
 		require.NoError(t, os.Mkdir(dir, 0o700))
-		r.writeOn(chain.Layout{}, early, early)
-		r.moveTo(chain.Destination{Protocol: "archive", Location: "file://" + dir})
+		r.writeOn(chain.Layout{}, early, early, late)
+		_, err := r.home().MoveSegments(r.Task, "log", chain.Destination{Protocol: "archive", Location: "file://" + dir}, new(batch.Position(20)), "")
+		require.NoError(t, err)
+		r.await("the segments have moved", func() bool { return len(r.sealed()[0].Nodes())+len(r.sealed()[1].Nodes()) == 0 })
 		r.awaitTidy()
-		r.swap(late...)
-		r.grow(1, 10, early...)
-		r.append(2)
-		r.awaitRepaired()
 		require.NoError(t, os.Rename(dir, away))
 		require.NoError(t, os.Mkdir(dir, 0o700))
 		r.goOnWithout(metastore.NoBackup(), late...)
 
 		require.NoError(t, os.RemoveAll(dir))
 		require.NoError(t, os.Rename(away, dir))
-		lost, err := r.home().AcceptLoss(r.Task, theLog, r.chain().First, nil)
+		lost, err := r.home().AcceptLoss(r.Task, theLog, 2, nil)
 		require.NoError(t, err)
-		require.EqualValues(t, 22, uint64(lost.From)+lost.Saved, "each archived entry stays or is saved")
+		require.EqualValues(t, 20, uint64(lost.From)+lost.Saved, "each archived entry stays or is saved")
 	})
 }
 

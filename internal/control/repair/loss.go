@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -52,7 +53,7 @@ func (l Loss) Any() bool { return l.From < l.To || l.Batches > 0 }
 // that so, if at least keep entries stay behind lost ones or are saved. Only an operator calls it: no node can tell a machine that is gone from
 // one that is cut off.
 func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segment, giveUp *batch.Position, keep uint64) (lost Loss, err error) {
-	rebuild, began, stillAbsent := log.Chain.Rebuild, t.Now(), k.stillAbsent(log.Chain, s)
+	rebuild, began, stillAbsent := log.Chain.Rebuild, t.Now(), k.StillAbsent(log.Chain, s)
 	if err := k.inventoried(log.Chain); err != nil {
 		return Loss{}, err
 	} else if k.beingSalvaged(s) {
@@ -135,7 +136,7 @@ func (k *Repairer) AcceptLoss(t *loop.Task, log *virtuallog.Log, s *chain.Segmen
 		err = log.Update(t, func(c *chain.Chain) (*chain.Change, error) {
 			change, err := lossChange(c, s, left, successor, ended, rebuild)
 			if change != nil {
-				err = stillAbsent()
+				err = cmp.Or(stillAbsent(), k.inventoried(c))
 			}
 			return change, err
 		})

@@ -136,13 +136,8 @@ func (k *Repairer) mayRetire(t *loop.Task, name string) bool {
 		k.obstacles[name] = address{c.Name, s.Number}
 		return false
 	}
-	return !k.mayHaveSought(name) || k.logs.Store.Seeking(t) == ""
-}
-
-// mayHaveSought reports whether a node runs, or has yet to join the restore. Once retired, it could bring no entry back.
-func (k *Repairer) mayHaveSought(name string) bool {
-	n, _ := k.logs.Store.Node(name)
-	return n.Swept == 0 || !k.unheard(name)
+	// Even a node that is down may have what a log lacks, and could not bring that back once retired.
+	return k.logs.Store.Seeking(t) == ""
 }
 
 // Retirement says how far a node's retirement has got.
@@ -207,7 +202,7 @@ func (k *Repairer) Retirement(t *loop.Task, name string) (Progress, error) {
 	}
 	if k.logs.Store.Holding() {
 		p.Stuck = append(p.Stuck, "no node retires while a restored log is recovering, since the node may have copies that the log needs: see 'switchyard status'")
-	} else if log := k.logs.Store.Seeking(t); log != "" && n.State == metastore.Retiring && (p.Segments > 0 || k.mayHaveSought(name)) {
+	} else if log := k.logs.Store.Seeking(t); log != "" && n.State == metastore.Retiring {
 		p.Stuck = append(p.Stuck, fmt.Sprintf("%s may have entries that log %q has lacked since its restore: bring those back or accept their loss, as 'switchyard status' says", name, log))
 	}
 	p.Stuck = append(p.Stuck, k.gather(t, topic{Node: name})...)

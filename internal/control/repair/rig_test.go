@@ -65,8 +65,11 @@ type rig struct {
 	soleWriter string
 	// lost names the methods whose requests between nodes are lost.
 	lost string
-	// delayed is one whose requests take half a second.
+	// delayed is one whose requests take delay, or else half a second.
 	delayed string
+	delay   time.Duration
+	// meanwhile, if set, runs once, as the first of those is sent.
+	meanwhile func()
 	// format4 is set if the nodes archive as they did at cluster version 1.
 	format4 bool
 	// initialVersion is the cluster version at which the first node founds the cluster.
@@ -109,6 +112,9 @@ type node struct {
 	archivesUnsynced bool
 	// archivingTakes is added to each fill of an archive.
 	archivingTakes time.Duration
+	// listingTakes is added to each listing of an archive, which fails if listingFails is set.
+	listingTakes time.Duration
+	listingFails bool
 	// archivedBatchesRead counts the batches that the node has got from archives.
 	archivedBatchesRead int
 }
@@ -230,7 +236,11 @@ func (p *port) Send(to string, f rpc.Frame) {
 	delay, delivery := 100*time.Microsecond, f.Deliveries()
 	if p.delayed != "" {
 		if _, _, method, _ := f.Parse(); string(method) == p.delayed {
-			delay = 500 * time.Millisecond
+			delay = cmp.Or(p.delay, 500*time.Millisecond)
+			if p.meanwhile != nil {
+				p.incarnation.Soon(p.meanwhile)
+				p.meanwhile = nil
+			}
 		}
 	}
 	p.incarnation.After(delay, func() {
@@ -260,6 +270,11 @@ func (p *port) Commit(t *loop.Task, txn metastore.Txn) (metastore.Revision, erro
 }
 
 func (r *rig) start(name string) {
+	r.boot(name)
+	require.NoError(r.t, r.nodes[name].Join(r.Task))
+}
+
+func (r *rig) boot(name string) {
 	n := r.nodes[name]
 	n.incarnation = &incarnation{Driver: r.Driver, clockError: n.clockError}
 	l := loop.New(n.incarnation, rand.NewPCG(r.NewID(), 0))
@@ -289,7 +304,6 @@ func (r *rig) start(name string) {
 			return protocols
 		},
 	})
-	require.NoError(r.t, n.Join(r.Task))
 }
 
 func (r *rig) kill(name string) {

@@ -55,9 +55,9 @@ func mayHold(s *chain.Segment) []string {
 	return nodes
 }
 
-// stillAbsent returns a check that fails once any of those nodes which is not up now has come back.
+// StillAbsent returns a check that fails once a node that may have a segment, and is not up now, has come back.
 // A loss may wait long for the store, or for a copy with fillers, and its proof must hold until then.
-func (k *Repairer) stillAbsent(c *chain.Chain, s *chain.Segment) func() error {
+func (k *Repairer) StillAbsent(c *chain.Chain, s *chain.Segment) func() error {
 	up := func(name string) bool { return k.peers.Get(name).Up }
 	nodes := mayHold(s)
 	if c.Seeks(s) && !c.Recovering() { // Any late node may have it.
