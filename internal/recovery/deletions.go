@@ -3,9 +3,11 @@ package recovery
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -39,6 +41,28 @@ func (b *Recorder) AnnounceDeletion(t *loop.Task, log, open uint64) error {
 	}
 	if recorded < 2 && len(b.logs.Store.Nodes()) >= 3 {
 		return fmt.Errorf("two nodes must record a log's deletion, and %s found only %d that could", b.Name, recorded)
+	}
+	return nil
+}
+
+// recordFences keeps what a restored store has yet to learn from this manifest, beside all that it has.
+func (b *Recorder) recordFences(t *loop.Task) {
+	store := b.logs.Store
+	var unknown metastore.LeftFences
+	if store.Restoring() {
+		unknown = store.UnknownFences(t, b.manifest.Fences)
+	}
+	b.manifest.Fences = append(store.LeftFences(), unknown...)
+}
+
+// restoreFences gives the store those of each node that has answered. No name is free for a new log until all have.
+func (r *Rebuilder) restoreFences(t *loop.Task, e *evidence) error {
+	for _, name := range slices.Sorted(maps.Keys(e.answered)) {
+		manifest := &e.answered[name].manifest
+		if err := r.logs.Store.RestoreFences(t, manifest.Fences); err != nil {
+			return err
+		}
+		manifest.Fences = nil // Later rounds have the same inventory.
 	}
 	return nil
 }

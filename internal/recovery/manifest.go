@@ -49,6 +49,8 @@ type Manifest struct {
 	// Logs are in order of ID, and Deletions oldest first.
 	Logs      []LogRecord `json:"logs,omitempty"`
 	Deletions []Deletion  `json:"deletions,omitempty"`
+	// Fences are those that deleted logs have left to their names.
+	Fences metastore.LeftFences `json:"fences,omitempty"`
 	// Served has the earlier values of [LogRecord.Store], also those of deleted logs.
 	Served []uint64 `json:"served,omitempty"`
 	// Line is the history of the store from which Nodes last took their disks, and its ancestors.

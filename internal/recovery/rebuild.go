@@ -240,6 +240,9 @@ func (r *Rebuilder) round(t *loop.Task) error {
 	if err := r.enrol(t, e); err != nil {
 		return err
 	}
+	if err := r.restoreFences(t, e); err != nil {
+		return err
+	}
 	r.askPlaces(t, e)
 	if !e.remembers && len(store.Chains()) == 0 && len(store.Restoration().Archives) == 0 {
 		return errors.New("no node that has answered remembers the old cluster: restore and start its nodes, or restore with --archive or a backup that has logs (if it had none, start a new cluster)")

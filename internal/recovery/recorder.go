@@ -196,6 +196,7 @@ func (b *Recorder) keep(t *loop.Task) {
 			b.recordBrought(t)
 			b.recordNodes(t)
 			b.recordLogs(t)
+			b.recordFences(t)
 			b.recordStrays(t)
 			b.manifest.Kept = b.logs.Store.LastKept()
 		}

@@ -132,5 +132,5 @@ These have not been fixed, or shown to be no bugs. They have no marked tests.
 - **Seen once, by a model testing the database.** Two replicas that were paused through a loss served and logged nothing for a minute after they were resumed. Nobody recorded whether they were alive. It did not recur in about 85 more losses, 12 of them with 16 paused followers each.
 - **Two scenarios of lossy links** fail under `fast` if the simulator's founders also wait for their first count. That was not traced.
 - **Seen by a model testing the clients.** After a restore from older disks, 6 of about 900 appends by idle writers failed with "epoch is beyond the latest". The client of `94f429be` had none in 440. It was not traced.
-- **By reading.** A restore forgets the fences of deleted logs, so a generation may come twice under one name. A log that has lost its end below cluster version 5 calls no roll before `accept-loss`.
+- **By reading.** A log that has lost its end below cluster version 5 calls no roll before `accept-loss`.
 - **By reading.** In the Kafka gateway, a refused batch may race the writer of its notes, and use up the tokens of its retry. No run has shown it.

@@ -35,6 +35,8 @@ type Backup struct {
 	Store    uint64   `json:"store,omitempty"`
 	// Quotas are by their patterns.
 	Quotas map[string]Quota `json:"quotas,omitempty"`
+	// Fences are those that deleted logs have left.
+	Fences LeftFences `json:"fences,omitempty"`
 	// Kept are the records of what was given up, and has not been purged.
 	Kept AllKept `json:"kept,omitempty"`
 	// Ancestors are the clusters that Cluster was restored from, directly or not. An empty ID stands for any that are not known.
@@ -76,7 +78,7 @@ type BackedUpLog struct {
 // Backup returns the mirror as it is, with no commit points, and without what [Store.AddCursorsAndAccessTokens] adds.
 func (s *Store) Backup() *Backup {
 	b := &Backup{Format: formatAt(s.ClusterVersion()), Taken: s.endpoint.Now(), Quotas: s.quotasInForce(), Kept: s.kept.list.Records}
-	b.Ignored, b.Revision, b.Store = s.restoration.Descent.Ignored(), s.seen, s.restoration.ID
+	b.Ignored, b.Revision, b.Store, b.Fences = s.restoration.Descent.Ignored(), s.seen, s.restoration.ID, s.LeftFences()
 	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
 		b.Nodes = append(b.Nodes, s.nodes[name])
 	}
@@ -147,6 +149,7 @@ func (b *Backup) pairs(id uint64, now time.Time) []Pair {
 		pairs = append(pairs, nodePair(n.Name, n, version.Newest))
 	}
 	pairs = append(pairs, b.quotaPairs()...)
+	pairs = append(pairs, fencePairs(b.Fences)...)
 	pairs = append(pairs, keptPairs(b.Kept)...)
 	pairs = append(pairs, b.cursorAndTokenPairs()...)
 	for _, log := range b.Logs {

@@ -57,10 +57,9 @@ func (s *Store) Update(t *loop.Task, name string, id uint64, edit func(*chain.Ch
 	})
 }
 
-// A tombstone is what a deleted log leaves to the next with its name. See [chain.Head].
+// A tombstone is what a deleted log leaves to the next with its name, besides its fence. See [chain.Head].
 type tombstone struct {
 	deletions, forerunners []uint64
-	fence                  chain.InheritedFence
 }
 
 // Create makes a log, unless the name is taken, and returns whichever log has the
@@ -74,7 +73,7 @@ func (s *Store) Create(t *loop.Task, name string, change *chain.Change) (*chain.
 		}
 		successor := *change
 		successor.Head.Deletions, successor.Head.Forerunners = s.tombstones[name].deletions, s.tombstones[name].forerunners
-		successor.Head.InheritedFence = s.tombstones[name].fence
+		successor.Head.InheritedFence = s.fences.get(hashOfName(name))
 		return s.encodeChange(name, new(chain.Chain), &successor)
 	})
 }
@@ -251,7 +250,8 @@ func (s *Store) absorbChain(name string, pairs []Pair) error {
 
 	if change.Head.ID == 0 {
 		s.show(name, nil)
-		s.tombstones[name] = tombstone{change.Head.Deletions, change.Head.Forerunners, change.Head.InheritedFence}
+		s.tombstones[name] = tombstone{change.Head.Deletions, change.Head.Forerunners}
+		s.fences.raise(hashOfName(name), change.Head.InheritedFence)
 	} else {
 		next, err := s.stored(name).Apply(name, int64(pairs[i].Revision), &change)
 		if err != nil {

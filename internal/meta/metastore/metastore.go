@@ -16,6 +16,7 @@
 //	live/rollcall              rewritten to have every node answer: see rollcall.go
 //	live/quotas/PATTERN        a quota
 //	live/admitted/NAME         a node that a restored cluster lets in
+//	live/fences/HASH           the fences that a restore has found of deleted logs: see fences.go
 //	live/etcd                  the founding of the etcd protocol's cluster
 //	live/logs/NAME/head        a chain's head, or the tombstone of a deleted log
 //	live/logs/NAME/ID/NUMBER   a segment of the log with that ID
@@ -98,6 +99,7 @@ type Store struct {
 	versions   map[string]Revision // of chains, and of tombstones
 	names      []string            // the keys of versions; only appended to
 	tombstones map[string]tombstone
+	fences     fenceTable
 	staged     map[string][]Pair // segments that no head names yet
 	// doubtStaged is set when a head has not fitted with what was staged for it. The next [Store.Sync] reads everything.
 	doubtStaged bool
@@ -357,6 +359,8 @@ func (s *Store) absorb(pairs []Pair) error {
 			s.absorbAdmitted(name)
 		} else if pattern, ok := strings.CutPrefix(pair.Key, quotaPrefix); ok && pair.Value != nil {
 			errs = append(errs, s.absorbQuota(pattern, pair))
+		} else if strings.HasPrefix(pair.Key, fencePrefix) && pair.Value != nil {
+			errs = append(errs, s.absorbFences(pair))
 		} else if pair.Key == drainsKey && pair.Value != nil {
 			errs = append(errs, s.absorbDrains(pair))
 		} else if pair.Key == rollCallKey && pair.Value != nil {

@@ -38,6 +38,7 @@ var (
 		"present/":      "likewise",
 		"marks/":        "the restored store refuses every revision of the lost one",
 		"access/purged": "likewise",
+		"live/fences/":  "a restore writes them from the backup's and the manifests' fences",
 		"live/etcd":     "the members of the etcd protocol recall it from their directories",
 	}
 	// lost are the kinds that an operator must know to be gone, with the words of the manual that say so.
