@@ -675,7 +675,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [Entries on machines that come late to a restore stay missing, or are given up](bugs/late-disk-entries-stay-missing.md) | Found by a model testing the operator's tools, a loss | **Partly fixed** |
 | [Without a majority, the `etcd` protocol takes a slow member for one that has nothing](bugs/slow-etcd-member-proves-loss.md) | Found by a model reading the code, a loss | Fixed |
 | [A disk forgets its oldest move](bugs/disk-forgets-oldest-move.md) | Found by a model reading the code, a possible loss | Fixed |
-| [Trimmed and deleted entries stay in a ring, and a restore sets them aside](bugs/ring-keeps-deleted-entries.md) | Found by a model testing the operator's tools, a wrong answer | **Partly fixed** |
+| [Trimmed and deleted entries stay in a ring, and a restore sets them aside](bugs/ring-keeps-deleted-entries.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |
 | [A frozen machine wakes beside its replacement, and both disks count as older copies](bugs/twins-refute-each-other.md) | Found by a model recording requests under faults, an outage | **Open** |
 | [With a memo, one older disk beside a reboot waits for an operator](bugs/memo-takes-older-for-damaged.md) | Found by the simulator, an outage | **Partly fixed** |
 | [A restore forgets the fences of deleted logs](bugs/restore-forgets-deleted-fences.md) | Found by a model reading the code, a wrong answer | Fixed |

@@ -20,6 +20,7 @@ const restPerLog = 4 * time.Microsecond
 // noteChain has a change to a chain saved at once, if no copy would show it.
 func (b *Recorder) noteChain(name string) {
 	was, now := b.recorded[name], b.logs.Store.Chain(name)
+	b.noteHeld(now)
 	if now != nil && (was == nil || was.ID != now.ID) {
 		b.unsaved[name] = now.ID
 	} else if now == nil {

@@ -59,6 +59,8 @@ type Manifest struct {
 	Lone []LoneSegment `json:"lone,omitempty"`
 	// Brought are the IDs of the copies that the disk had when it joined a history whose parent it had missed. See ancestor.go.
 	Brought []uint64 `json:"brought,omitempty"`
+	// Held are the copies of which the ring may have batches. See spent.go.
+	Held []HeldCopy `json:"held,omitempty"`
 	// Kept says which copies were given up, and have not been purged.
 	Kept metastore.KeptList `json:"kept,omitzero"`
 	// Strays is the garbage in archives that its logs no longer use. See garbage.go.

@@ -8,6 +8,7 @@
 //	flush.go, deletions.go    how a change, or a deletion, reaches the manifests of other nodes
 //	cursors.go                the cursors among that, and how they come back
 //	kept.go                   the records of what was given up, which the manifests have too
+//	spent.go                  which of its ring's copies were trimmed or deleted, and so not given up
 //	trims.go                  the trims that cursors hold back
 //	inventory.go              what a node's disk, an archive or the etcd protocol holds
 //	compare.go                whether an inventory may be that of an older copy of a disk
@@ -61,7 +62,6 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
-	"github.com/switchyard-log/switchyard/internal/storage/ring"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -77,8 +77,6 @@ const (
 // A Rebuilder is one node's part in a restore. In a store that was never restored it only answers questions.
 type Rebuilder struct {
 	*Recorder
-	// Ring is the node's, if it has one.
-	Ring *ring.Ring
 	// witness is nil for a node whose disk is taken on trust.
 	witness Witness
 

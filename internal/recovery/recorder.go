@@ -15,6 +15,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
+	"github.com/switchyard-log/switchyard/internal/storage/ring"
 	"github.com/switchyard-log/switchyard/internal/transport/rpc"
 	"github.com/switchyard-log/switchyard/loglet"
 	"github.com/switchyard-log/switchyard/loop"
@@ -55,6 +56,8 @@ type File struct {
 // A Recorder keeps one node's manifest up to date with its mirror of the metadata store.
 type Recorder struct {
 	*rpc.Endpoint
+	// Ring is the node's, if it has one.
+	Ring *ring.Ring
 
 	logs   *virtuallog.Logs
 	peers  *health.Table
@@ -76,6 +79,8 @@ type Recorder struct {
 	// recorded are the chains that the manifest was made from, by name.
 	recorded map[string]*chain.Chain
 	cursors  mirroredCursors
+	// held has [Manifest.Held] by the copies' IDs, and the open copies that have no batch yet.
+	held map[uint64]HeldCopy
 	// encodedLogs has the encoding of each of the manifest's logs, or nil until it is saved. Created names the logs that it lacks: see created.go.
 	encodedLogs [][]byte
 	created     []string
@@ -105,6 +110,10 @@ func OpenRecorder(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, c
 		logger.Warn("this node's recovery manifest is damaged, and is being made again", "error", err)
 	}
 	b.encodedLogs, b.unsaved = make([][]byte, len(b.manifest.Logs)), map[string]uint64{}
+	b.held = map[uint64]HeldCopy{}
+	for _, h := range b.manifest.Held {
+		b.held[h.Copy] = h
+	}
 	b.copies, b.copiesAtStart = copies, copies.Copies()
 	copies.Keep(b.manifest.Brought)
 	logs.Store.AccessTokens.Learn(b.manifest.Revoked)
@@ -197,6 +206,7 @@ func (b *Recorder) keep(t *loop.Task) {
 			b.recordNodes(t)
 			b.recordLogs(t)
 			b.recordFences(t)
+			b.recordHeld()
 			b.recordStrays(t)
 			b.manifest.Kept = b.logs.Store.LastKept()
 		}

@@ -61,6 +61,8 @@ type Repairer struct {
 	RecordKept func(*loop.Task) error
 	// SearchedHere reports whether the chains name all that this node holds of what restored logs lack.
 	SearchedHere func(*loop.Task) bool
+	// Spent reports whether this node has seen the segment of one of its ring's copies trimmed away or deleted.
+	Spent func(copyID uint64) bool
 	// RecordedCommit, if set, returns the commit point that this node's disk has recorded for the open segment with an ID.
 	RecordedCommit func(segment uint64) loglet.Offset
 	// Holder, if set, is told which segments have ended. Ring, if set, has its batches.

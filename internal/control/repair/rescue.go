@@ -19,8 +19,8 @@ import (
 
 var errStillRestoring = errors.New("a restore may still need the ring")
 
-// rescueAfterRestore sets aside all that the logs lack, once after each restore that may have given anything up.
-// The ring must forget nothing until it succeeds.
+// rescueAfterRestore sets aside all that the logs lack and that is not known to be trimmed or deleted, once
+// after each restore that may have given anything up. The ring must forget nothing until it succeeds.
 func (k *Repairer) rescueAfterRestore(t *loop.Task) error {
 	store := k.logs.Store
 	self, _ := store.Node(k.Name)
@@ -33,7 +33,10 @@ func (k *Repairer) rescueAfterRestore(t *loop.Task) error {
 	}
 	gaveUp, err := k.mayHaveGivenUp(t)
 	if err == nil && gaveUp {
-		err = k.rescue(t, func(_, _ uint64) bool { return true })
+		var kept metastore.AllKept
+		if kept, err = store.Kept(t); err == nil {
+			err = k.rescue(t, func(id, segment uint64) bool { return !k.Spent(id) || len(kept.Of(segment)) > 0 })
+		}
 	}
 	if err != nil {
 		return err

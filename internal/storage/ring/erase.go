@@ -13,6 +13,32 @@ import (
 // quietHolds is the most calls of [Ring.Hold] between two of [Ring.Erase] in a quiet ring.
 const quietHolds = 64
 
+// A trace has a bit for each block in which a forgotten copy had a record, in some generation up to last.
+type trace struct {
+	blocks uint32
+	last   generation
+}
+
+// MayHave returns a test of whether the ring has a copy, or a restart may bring that back.
+func (r *Ring) MayHave() func(id uint64) bool {
+	r.dropTraces(0)
+	return func(id uint64) bool { return !r.loaded || r.copies[id] != nil || r.traces[id].blocks != 0 }
+}
+
+// dropTraces forgets what was in the blocks that have been reused, and in some that have been erased.
+func (r *Ring) dropTraces(erased uint32) {
+	for id, t := range r.traces {
+		for block, b := range r.blocks {
+			if erased&(1<<block) != 0 || b.generation > t.last {
+				t.blocks &^= 1 << block
+			}
+		}
+		if r.traces[id] = t; t.blocks == 0 {
+			delete(r.traces, id)
+		}
+	}
+}
+
 // Erase starts to erase the blocks that have had a forgotten copy and have no live batch, if the ring
 // is quiet. It is to be called every few seconds. Batches wait meanwhile, and a failure is tried again.
 func (r *Ring) Erase() {
@@ -36,6 +62,7 @@ func (r *Ring) Erase() {
 	r.offload(func() error { return eraseBlocks(file, &h, due) }, func(err error) {
 		if err == nil {
 			r.forgotten &^= due
+			r.dropTraces(due)
 		}
 		r.busy = false
 		r.flush()

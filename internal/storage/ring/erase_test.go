@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 )
 
@@ -46,18 +45,29 @@ func TestAQuietRingErasesWhatItHasForgottenAndKeepsTheRest(t *testing.T) {
 	})
 }
 
-func TestARestartBringsBackNothingThatABusyRingHasForgotten(t *testing.T) {
-	if knownbug.Open(t, "ring-keeps-deleted-entries", "the forgotten copy is back") {
-		return
+func TestARingMayHaveAForgottenCopyUntilThatIsErasedOrWrittenOver(t *testing.T) {
+	for name, end := range map[string]func(*rig){
+		"erased": func(r *rig) {
+			r.Erase()
+			r.task.Sleep(time.Second)
+		},
+		"written over": func(r *rig) {
+			for id := range uint64(quietHolds) {
+				r.mustHold(id+2, 0, 1)
+				r.Forget(id + 2)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				r.mustHold(1, 0, 1)
+				r.Forget(1)
+				require.True(t, r.MayHave()(1))
+				end(r)
+				require.False(t, r.MayHave()(1))
+				r.restartOn(r.disk.Crash(nil))
+				require.Empty(t, r.inspect(1, 1).Stored)
+			})
+		})
 	}
-	run(t, func(r *rig) {
-		for id := range uint64(quietHolds + 1) {
-			r.mustHold(id+1, 0, 1)
-			r.Forget(id + 1)
-		}
-		r.Erase()
-		r.task.Sleep(time.Second)
-		r.restartOn(r.disk.Crash(nil))
-		require.Empty(t, r.Copies(), "the forgotten copy is back")
-	})
 }

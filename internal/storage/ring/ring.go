@@ -65,6 +65,8 @@ type Ring struct {
 	// forgotten has a bit for each block that is to be erased, and askedAtErase is what asked was at the last look.
 	forgotten    uint32
 	askedAtErase uint64
+	// traces says where the forgotten copies had records, until a look has found those gone.
+	traces map[uint64]trace
 
 	stopwatch *loop.Stopwatch // of the write that is under way
 	failure   error           // the last write or sync that failed
@@ -76,7 +78,7 @@ type Ring struct {
 // made or scanned in the background, and whatever needs it waits. A failure to do so is each caller's error.
 func Open(l *loop.Loop, fs disk.FS, incarnation uint64, o Options) *Ring {
 	o = Options{cmp.Or(o.BlockBytes, 4<<20), min(cmp.Or(o.Blocks, maxBlocks), maxBlocks), cmp.Or(o.Reserve, 256<<20)}
-	r := &Ring{loop: l, fs: fs, opts: o, incarnation: incarnation, index: newIndex(), writer: writer{current: noBlock}}
+	r := &Ring{loop: l, fs: fs, opts: o, incarnation: incarnation, index: newIndex(), traces: map[uint64]trace{}, writer: writer{current: noBlock}}
 	r.job.work, r.job.done = r.job.write, r.finishGroup
 	r.load()
 	return r
@@ -103,6 +105,7 @@ func (r *Ring) Forget(id uint64) {
 	if c := r.copies[id]; c != nil {
 		r.drop(c, len(c.places))
 		r.forgotten |= c.blocks
+		r.traces[id] = trace{r.traces[id].blocks | c.blocks, r.generation}
 		delete(r.copies, id)
 	}
 }
