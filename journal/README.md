@@ -672,7 +672,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [With two machines of three missing, a restore's question about its backup comes and goes](bugs/restore-question-flickers.md) | Found by the simulator, an outage | **Open** |
 | [A restore undoes an accepted loss before a missing segment](bugs/rebuild-undoes-entryless-cut.md) | Found by the simulator, an outage and a wrong answer | Fixed |
 | [A missing segment that is found undoes the accepted loss before it](bugs/found-segment-undoes-cut.md) | Found in a review, a wrong answer | Fixed |
-| [Entries on machines that come late to a restore stay missing, or are given up](bugs/late-disk-entries-stay-missing.md) | Found by a model testing the operator's tools, a loss | **Partly fixed** |
+| [Entries on machines that come late to a restore stay missing, or are given up](bugs/late-disk-entries-stay-missing.md) | Found by a model testing the operator's tools, a loss | Fixed |
 | [Without a majority, the `etcd` protocol takes a slow member for one that has nothing](bugs/slow-etcd-member-proves-loss.md) | Found by a model reading the code, a loss | Fixed |
 | [A disk forgets its oldest move](bugs/disk-forgets-oldest-move.md) | Found by a model reading the code, a possible loss | Fixed |
 | [Trimmed and deleted entries stay in a ring, and a restore sets them aside](bugs/ring-keeps-deleted-entries.md) | Found by a model testing the operator's tools, a wrong answer | Fixed |

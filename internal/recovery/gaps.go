@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -95,6 +96,29 @@ func (w *walk) outOfGaps(link *chain.Link) *chain.Link {
 		link = w.gaps[i].Previous
 	}
 	return link
+}
+
+// keepGivenUp records the copies that lie in the gaps, and that no record names yet. Their nodes
+// were away when a stand-in was given up, so the loss could not name them.
+func (w *walk) keepGivenUp() error {
+	var records []metastore.Kept
+	for i, found := range w.described {
+		w.t.Breathe(i)
+		own := &found.description.Segment
+		if slices.ContainsFunc(w.gaps, func(g Gap) bool { return own.Start >= w.head.Trim && g.covers(own.Start, own.Start+1) }) {
+			for _, held := range found.copies {
+				records = append(records, metastore.Kept{Log: w.name, Number: own.Number, ID: own.ID, Placement: w.e.alone(held)})
+			}
+		}
+	}
+	if len(records) == 0 {
+		return nil
+	}
+	kept, err := w.logs.Store.Kept(w.t)
+	if err != nil {
+		return err
+	}
+	return w.logs.Store.Keep(w.t, slices.DeleteFunc(records, func(k metastore.Kept) bool { return kept.HasCopy(k.Placement.ID) })...)
 }
 
 // uncut lowers a boundary of a segment to where an accepted loss has ended it, if that is sooner.

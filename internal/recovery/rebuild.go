@@ -92,6 +92,8 @@ type Rebuilder struct {
 	// searched has, by each log's ID, the view of its last search. The archives were last listed for one at relisted.
 	searched map[uint64]searchView
 	relisted time.Time
+	// unsought has the answers of [Rebuilder.Unsought].
+	unsought map[uint64]bool
 	// failure says why the last round did not finish.
 	failure error
 	// So many rounds have begun and ended, and roundEnded is broadcast. hurried is set once this node is not to wait for its turn.
@@ -136,7 +138,7 @@ func Start(recorder *Recorder, witness Witness) *Rebuilder {
 	r := &Rebuilder{
 		Recorder: recorder, witness: witness,
 		nodes: map[string]*source[*inventory]{}, places: map[chain.Destination]*source[listing]{}, weighed: map[uint64]uint64{},
-		readBack: map[site]bool{}, searched: map[uint64]searchView{},
+		readBack: map[site]bool{}, searched: map[uint64]searchView{}, unsought: map[uint64]bool{},
 	}
 	accountMethod.Serve(r.Endpoint, r.serveAccount)
 	copiesMethod.Serve(r.Endpoint, r.serveCopies)
@@ -176,7 +178,7 @@ func (r *Rebuilder) run(t *loop.Task) {
 			backoff.Reset()
 		}
 	}
-	r.nodes, r.places, r.weighed, r.failure = nil, nil, nil, nil
+	r.nodes, r.places, r.weighed, r.unsought, r.failure = nil, nil, nil, nil, nil
 }
 
 // LookAgain lists the archives and the other places anew, and rebuilds the logs from that, before an operator gives up what was not found.

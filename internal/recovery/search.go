@@ -12,6 +12,7 @@ import (
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/lineage"
+	"github.com/switchyard-log/switchyard/internal/meta/metastore"
 	"github.com/switchyard-log/switchyard/loop"
 )
 
@@ -107,8 +108,38 @@ func (r *Rebuilder) searchAll(t *loop.Task, e *evidence) error {
 			failures = append(failures, fmt.Errorf("log %q: %w", c.Name, err))
 		}
 	}
+	r.noteUnsought(t, e)
 	return errors.Join(failures...)
 }
+
+// noteUnsought finds this node's copies that no rebuild or search will ask for, whichever nodes are still to come.
+func (r *Rebuilder) noteUnsought(t *loop.Task, e *evidence) {
+	own, store := e.answered[r.Name], r.logs.Store
+	if own == nil {
+		return
+	}
+	nothingSought := store.AccountedFor(r.Name) && store.Seeking(t) == ""
+	for i, held := range own.copies {
+		t.Breathe(i)
+		if d := e.segment(held.Segment).description; nothingSought || d != nil && doneWith(store, d) {
+			r.unsought[held.ID] = true
+		}
+	}
+}
+
+// doneWith reports whether a segment's log has gone on and seeks nothing where that begins, or has been deleted since.
+func doneWith(store *metastore.Store, d *chain.Description) bool {
+	c := store.Chain(d.Name)
+	if c == nil || c.Recovery != nil {
+		return store.Deleted(d.Name)
+	}
+	start := max(d.Segment.Start, c.Trim)
+	s := c.Holding(start)
+	return c.ID != d.Log || start < s.Start || !c.Seeks(s)
+}
+
+// Unsought reports whether a restore that is still under way is known to have no use for one of this node's copies, unless a chain names that.
+func (r *Rebuilder) Unsought(copyID uint64) bool { return r.unsought[copyID] }
 
 // search stores a chain with all that the evidence has of a log's sought segments, if that is news.
 func (r *Rebuilder) search(t *loop.Task, e *evidence, c *chain.Chain) error {

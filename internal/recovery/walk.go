@@ -108,6 +108,8 @@ func (r *Rebuilder) rebuild(t *loop.Task, e *evidence, l *logEvidence) error {
 	unchosen := w.unchosenCopies(next) // A node that answers late may have some, and yet add nothing to the chain.
 	if err := r.logs.Store.Keep(t, slices.Concat(unchosen, w.unchosenArchived(next))...); err != nil {
 		return err
+	} else if err := w.keepGivenUp(); err != nil {
+		return err
 	}
 	view := w.view()
 	if l.old != nil && !choosing {

@@ -1,6 +1,6 @@
 # Entries on machines that come late to a restore stay missing, or are given up
 
-Found by a model testing the operator's tools, a loss. **Partly fixed.**
+Found by a model testing the operator's tools, a loss. Fixed.
 
 - **How it showed.** Three machines of seven missed a restore, and with them the middle of a log. The operator gave up only the log's end, so that it went on. When the machines were restored too, their entries did not return.
   `accept-loss` then gave them up unsaved, and `node retire` called the machines safe to remove. If two segments were missing, the late nodes moved the first under `given-up/`, where no later restore looks. An archive that was mounted late fared the same.
@@ -17,14 +17,16 @@ Found by a model testing the operator's tools, a loss. **Partly fixed.**
   - That look at the relinks doubted too much, and left an intact segment out if any earlier relink's segment was missing. The manifests now [record the positions that were given up](old-backup-undoes-loss.md).
   - A late archive's segments that no link leads to may be a clone's, and were given up in silence. They now count as unproven, so `accept-loss` reports, saves and keeps them. Only a restore with `--from detached` puts them back.
   - `accept-loss` did not wait for an archive that is slow to list, nor notice a late node that came up just before its write. Nor was it refused while a late member of the `etcd` protocol was held back.
-  - While another old node was absent, a late node retired before it had set aside what was given up. It now does that first. Until it retires or every old node has answered, `given-up list` still does not show those copies.
+  - While another old node was absent, a late node retired before it had set aside what was given up. It now does that first.
   - A dead node that had missed the restore could retire, and then never bring its entries back.
 - **What a third model found in those fixes.** It wrote the tests that three refusals lacked, and ran the others without their fixes.
   - `accept-loss` still missed a late node that came up during it, if the log was recovering, or while the `etcd` protocol's members were being asked.
   - A late node that joined, and died before its copies were listed, could retire. Now no node retires while a log seeks anything.
   - The test of the unlinked archive passed without its fix, since a segment on the nodes linked to the archived ones.
     Once mended, it failed with the fix too. A search did not count such segments as news, so the first request for the loss, within 30 s of the mount, knew nothing of them. On real processes a second request saved them.
-- **What is left.** That gap in `given-up list`, which `TestALateNodeSetsAsideWhatWasGivenUpThoughAnotherStaysAway` shows and is marked for. No entry is lost by it.
+- **The gap in `given-up list`.** A late node set nothing aside until every old node had answered and no log sought anything. Each round now tells its node which copies no log can still need, and those move at once.
+  Only a copy whose segment nothing describes waits while a log seeks something, since it may hold those entries.
+  The test for that showed one more case. A node that came after a stand-in was given up, but before its log went on, never set its copies aside. The rebuild now records them as kept.
 - **Not tried.** In a recovering log, a copy with fillers that is under way goes on though a late node comes that its segment does not name. A search does not list the `etcd` protocol again once that has answered.
 - **Rejected.** Refusing to give up a log's end while it has a stand-in is a few lines. But the operator would have to give up entries that were about to return, only to get the log going.
   An ordinary change to the chain cannot add segments before its first, nor thousands at once.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/control/repair"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/gateway"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/internal/meta/metastore"
@@ -323,15 +322,31 @@ func TestANodeThatMissedARestoreDoesNotRetireWhileALogLacksEntries(t *testing.T)
 }
 
 func TestALateNodeSetsAsideWhatWasGivenUpThoughAnotherStaysAway(t *testing.T) {
-	if knownbug.Open(t, "late-disk-entries-stay-missing", "n6 has set nothing aside") {
-		return
+	for name, second := range map[string][]string{"nothing else is missing": early, "the log seeks more": doomed} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, repair.Options{}, nodes(10), func(r *rig) {
+				r.writeOn(chain.Layout{}, early, late, early, second, early)
+				r.goOnWithout(metastore.NoBackup(), slices.Concat(late, doomed)...)
+				_, err := r.home().AcceptLoss(r.Task, theLog, 1, new(batch.Position))
+				require.NoError(t, err)
+				r.startAll(late...)
+				r.Sleep(time.Minute)
+				require.True(t, r.nodes["n6"].hasSetAside(), "n6 has set nothing aside")
+			})
+		})
 	}
-	scenario(t, repair.Options{}, nodes(8), func(r *rig) {
+}
+
+func TestWhatWasGivenUpIsKeptOfANodeThatComesBeforeTheLogGoesOn(t *testing.T) {
+	scenario(t, repair.Options{}, nodes(10), func(r *rig) {
 		r.writeOn(chain.Layout{}, early, late, early)
-		r.goOnWithout(metastore.NoBackup(), "n5", "n6", "n7", "n8")
+		r.restoreWithout(metastore.NoBackup(), slices.Concat(late, doomed)...)
 		_, err := r.home().AcceptLoss(r.Task, theLog, 1, new(batch.Position))
 		require.NoError(t, err)
 		r.startAll(late...)
+		r.Sleep(30 * time.Second)
+		_, err = r.home().AcceptLoss(r.Task, theLog, r.chain().Open().Number, new(batch.Position))
+		require.NoError(t, err)
 		r.Sleep(time.Minute)
 		require.True(t, r.nodes["n6"].hasSetAside(), "n6 has set nothing aside")
 	})

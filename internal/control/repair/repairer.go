@@ -61,6 +61,8 @@ type Repairer struct {
 	RecordKept func(*loop.Task) error
 	// SearchedHere reports whether the chains name all that this node holds of what restored logs lack.
 	SearchedHere func(*loop.Task) bool
+	// Unsought reports whether a restore that is under way has no use for a copy, unless a chain names that.
+	Unsought func(copyID uint64) bool
 	// Spent reports whether this node has seen the segment of one of its ring's copies trimmed away or deleted.
 	Spent func(copyID uint64) bool
 	// RecordedCommit, if set, returns the commit point that this node's disk has recorded for the open segment with an ID.

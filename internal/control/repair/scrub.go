@@ -110,8 +110,14 @@ func (k *Repairer) takeStock(t *loop.Task) {
 	}
 	// A restore lasts until every old node has answered or retired, which the scrub must not wait for.
 	k.Go(func(t *loop.Task) {
-		for incomplete(t) {
-			t.Sleep(auditDelay) // The chains do not yet name all the copies that they need.
+		// The chains do not yet name all the copies that they need, but they may be done with some.
+		for waiting := slices.Clone(copies); incomplete(t); t.Sleep(auditDelay) {
+			due := slices.DeleteFunc(slices.Clone(waiting), func(id uint64) bool { return !k.Unsought(id) })
+			if len(due) == 0 {
+				continue
+			} else if _, err := k.setAsideKept(t, due); err == nil {
+				waiting = slices.DeleteFunc(waiting, func(id uint64) bool { _, done := slices.BinarySearch(due, id); return done })
+			}
 		}
 		for _, h := range k.holdings(t, anyCopy) {
 			k.suspect(h.copy)
@@ -122,17 +128,26 @@ func (k *Repairer) takeStock(t *loop.Task) {
 
 func anyCopy(uint64) bool { return true }
 
-// setAsideKept sets aside those of some copies that the disk keeps, and that no chain names. It returns the named ones.
-func (k *Repairer) setAsideKept(t *loop.Task, copies []uint64) (named map[uint64]bool, _ error) {
-	if k.logs.Store.Restoration().ID != 0 {
+// setAsideKept sets aside those of some copies that are to be kept, and that no chain names. It returns the named ones.
+func (k *Repairer) setAsideKept(t *loop.Task, copies []uint64) (named map[uint64]bool, err error) {
+	var kept metastore.AllKept
+	if store := k.logs.Store; store.Restoration().ID != 0 { // Their garbage went with the lost store.
 		k.BeforeDelete(t) // The manifest decides which copies the disk keeps.
+		if err := metastore.Persist(t, func() error { kept, err = store.Kept(t); return err }); err != nil {
+			return nil, err
+		}
 	}
 	named = map[uint64]bool{}
 	for _, h := range k.holdings(t, anyCopy) {
 		named[h.copy] = true
 	}
+	for _, s := range k.segments(t, func(_ *chain.Chain, s *chain.Segment) bool { return s.Remnant != nil }) {
+		for _, m := range s.Remnant.AllMembers() {
+			named[m.Copy] = true
+		}
+	}
 	for _, id := range copies {
-		if !named[id] && k.disk.Keeps(id) {
+		if !named[id] && (k.disk.Keeps(id) || k.disk.Has(id) && kept.HasCopy(id)) {
 			if err := t.Wait(func(done func(error)) { k.disk.SetAside(id, done) }); err != nil {
 				return nil, err
 			}
