@@ -679,7 +679,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [A frozen machine wakes beside its replacement, and both disks count as older copies](bugs/twins-refute-each-other.md) | Found by a model recording requests under faults, an outage | **Open** |
 | [With a memo, one older disk beside a reboot waits for an operator](bugs/memo-takes-older-for-damaged.md) | Found by the simulator, an outage | **Partly fixed** |
 | [A restore forgets the fences of deleted logs](bugs/restore-forgets-deleted-fences.md) | Found by a model reading the code, a wrong answer | Fixed |
-| [After 60 starts a holder disowns its intact ring](bugs/restarts-blank-the-ring.md) | Found by a model testing the core, a stall | **Open** |
+| [After 60 starts a holder disowns its intact ring](bugs/restarts-blank-the-ring.md) | Found by a model testing the core, a stall | Fixed |
 | [In three simulated runs, a node with an older disk is taken at its word](bugs/older-disk-passes-unnoticed.md) | Found by the simulator, a mistake in its auditor | Fixed |
 | [A log goes on from older disks, though the operator has named a later history](bugs/log-goes-on-without-its-history.md) | Found by a tester, a wrong answer | Fixed |
 | [A log waits for `node vouch` though a majority is up on intact disks](bugs/restart-beside-dead-node.md) | Found by a model testing the core, an outage | **Partly fixed** |

@@ -30,8 +30,12 @@ func (b *Recorder) noteHeld(c *chain.Chain) {
 	}
 	note := func(s *chain.Segment) {
 		for _, m := range s.Placement.AllHolders() {
-			if m.Node == b.Name {
-				b.held[m.Copy] = HeldCopy{Copy: m.Copy, Name: c.Name, Log: c.ID, Number: s.Number}
+			if m.Node != b.Name {
+				continue
+			}
+			b.held[m.Copy] = HeldCopy{Copy: m.Copy, Name: c.Name, Log: c.ID, Number: s.Number}
+			if m.Incarnation == b.peers.Get(b.Name).Incarnation {
+				b.Ring.Named()
 			}
 		}
 	}

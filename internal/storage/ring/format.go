@@ -177,11 +177,13 @@ func (s stamp) decodeGroup(buf []byte, position int64) (records []record, size i
 
 // A label says for which incarnations the ring can answer. Every later format must keep the meaning of its first four bytes.
 //
-//	| format (4) | block size (4) | boot (4) | unused (4) | incarnations (8 each) |
+//	| format (4) | block size (4) | boot (4) | starts (4) | incarnations (8 each) |
 type label struct {
 	blockBytes int64
-	// boot counts the incarnations that have opened the file.
+	// boot counts the incarnations that have opened the file, but for those that lost their place.
 	boot uint32
+	// starts counts those since the last trial. Earlier releases write zero. See starts.go.
+	starts uint32
 	// incarnations are the last of those, newest first. One is replaced by zero once a batch of its may have been lost.
 	incarnations [maxIncarnations]uint64
 }
@@ -212,7 +214,7 @@ func encodePage(data []byte, position int64) []byte {
 }
 
 func (l *label) encode() []byte {
-	data := le.AppendUint64(le.AppendUint32(le.AppendUint32(nil, format), uint32(l.blockBytes)), uint64(l.boot))
+	data := le.AppendUint64(le.AppendUint32(le.AppendUint32(nil, format), uint32(l.blockBytes)), uint64(l.starts)<<32|uint64(l.boot))
 	for _, incarnation := range l.incarnations {
 		data = le.AppendUint64(data, incarnation)
 	}
@@ -246,6 +248,7 @@ func decodeHeader(buf []byte) (h header, ok bool, err error) {
 		return header{}, false, nil
 	}
 	h.blockBytes, h.boot, h.size = int64(le.Uint32(l[4:])), le.Uint32(l[8:]), int64(le.Uint64(t))
+	h.starts = le.Uint32(l[12:])
 	for i := range h.incarnations {
 		h.incarnations[i] = le.Uint64(l[16+8*i:])
 	}

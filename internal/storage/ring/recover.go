@@ -24,9 +24,7 @@ func claim(fs disk.FS, incarnation uint64, blockBytes int64) (file disk.File, h 
 		}
 	}
 	if err == nil {
-		h.boot++
-		copy(h.incarnations[1:], h.incarnations[:])
-		h.incarnations[0] = incarnation
+		h.admit(incarnation)
 		err = writeHeader(file, &h)
 	}
 	if err == nil {

@@ -57,6 +57,7 @@ type Ring struct {
 	header
 	*index
 	loading, loaded bool
+	named           bool          // see [Ring.Named]
 	waiting         []func(error) // see [Ring.whenLoaded]
 
 	writer

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/storage/disk"
 	"github.com/switchyard-log/switchyard/internal/storage/disk/memfs"
 	"github.com/switchyard-log/switchyard/loglet"
@@ -396,9 +396,6 @@ func FuzzScan(f *testing.F) {
 }
 
 func TestARingAnswersForAnIncarnationThroughALoopOfStarts(t *testing.T) {
-	if knownbug.Open(t, "restarts-blank-the-ring", "an intact copy counts as damaged") {
-		return
-	}
 	run(t, func(r *rig) {
 		r.mustHold(7, 0, 3)
 		for range 2 * maxIncarnations {
@@ -408,4 +405,34 @@ func TestARingAnswersForAnIncarnationThroughALoopOfStarts(t *testing.T) {
 			r.Error("an intact copy counts as damaged")
 		}
 	})
+}
+
+func TestAnIncarnationThatIsNeededAfterALoopOfStartsKeepsItsPlace(t *testing.T) {
+	for name, need := range map[string]func(*rig){
+		"it holds a batch": func(r *rig) { r.mustHold(8, 0, 3) },
+		"it is only named": func(r *rig) {
+			r.Named()
+			r.task.Sleep(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				crashLoop := func() {
+					for range maxIncarnations {
+						r.restartOn(r.disk.Crash(nil))
+					}
+				}
+				crashLoop()
+				need(r)
+				needed, held := r.incarnation, r.inspect(8, r.incarnation)
+				crashLoop()
+				if got := r.inspect(8, needed); got.Damaged || !slices.Equal(got.Stored, held.Stored) {
+					r.Errorf("the ring has %+v, and had %+v", got, held)
+				}
+				if !r.inspect(8, needed-1).Damaged {
+					r.Error("the ring answers for an incarnation that lost its place")
+				}
+			})
+		})
+	}
 }

@@ -94,6 +94,9 @@ func (r *Ring) Writes() uint64 {
 
 // flush starts on the batches that wait, unless a group is in flight. A group is whatever arrived during the last sync.
 func (r *Ring) flush() {
+	if r.onTrial() && !r.busy && (r.named || r.queue.Len() > 0) {
+		r.endTrial()
+	}
 	for !r.busy && r.queue.Len() > 0 {
 		r.busy = true
 		if r.layOut() {
