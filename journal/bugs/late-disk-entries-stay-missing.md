@@ -1,6 +1,6 @@
 # Entries on machines that come late to a restore stay missing, or are given up
 
-Found by a model testing the operator's tools, a loss. Fixed.
+Found by a model testing the operator's tools, a loss. **Fixed.**
 
 - **How it showed.** Three machines of seven missed a restore, and with them the middle of a log. The operator gave up only the log's end, so that it went on. When the machines were restored too, their entries did not return.
   `accept-loss` then gave them up unsaved, and `node retire` called the machines safe to remove. If two segments were missing, the late nodes moved the first under `given-up/`, where no later restore looks. An archive that was mounted late fared the same.

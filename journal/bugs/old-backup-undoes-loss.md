@@ -1,6 +1,6 @@
 # A restore from a backup that is older than an accepted loss can undo that loss
 
-Found by a model attacking the search for late entries, a wrong answer and a loss. Fixed.
+Found by a model attacking the search for late entries, a wrong answer and a loss. **Fixed.**
 
 - **How it showed.** A backup is made while segment X is open. X's replicas die, and its loss is accepted. The backup is then restored without the nodes of the segment after X.
   X's positions blocked readers where they should answer `LOST`, and gave their entries again once one of X's nodes returned.

@@ -1,6 +1,6 @@
 # After 60 starts a holder disowns its intact ring
 
-Found by a model testing the core, a stall. Fixed.
+Found by a model testing the core, a stall. **Fixed.**
 
 - **How it showed.** Three nodes and a witness lose power. The witness's process is started and killed 65 times, two replicas return, and the third stays off. The seal says that the witness "has lost its fourth copies", and the log waits for the third replica or for `node vouch`. Nothing is lost. With 10 starts it serves.
 - **Cause.** [A ring's label](../ring.md) names its last 60 incarnations, and each start takes a place. The one that the open segment names falls off, and the ring then cannot prove that it has lost nothing of it.

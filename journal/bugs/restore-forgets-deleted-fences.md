@@ -1,6 +1,6 @@
 # A restore forgets the fences of deleted logs
 
-Found by a model reading the code, a wrong answer. Fixed.
+Found by a model reading the code, a wrong answer. **Fixed.**
 
 - **How it showed.** A leader appends with fence 7, and its log is deleted. The cluster is restored, and a log of that name is made. The old leader's next batch landed there, and deposed any leader with a lower fence.
   The manual listed this among the things that a restore does not bring back.

@@ -1,6 +1,6 @@
 # Trimmed and deleted entries stay in a ring, and a restore sets them aside
 
-Found by a model testing the operator's tools, a wrong answer. Fixed.
+Found by a model testing the operator's tools, a wrong answer. **Fixed.**
 
 - **How it showed.** One log was deleted and another trimmed, and 40 s later their entries were still in the holders' rings. An unrelated log had once had a loss accepted, so a plain restore moved them under `given-up/`, and `given-up save` returned them.
 - **Cause.** Forgetting wrote nothing, and a quiet ring never writes over its blocks. So each restart brought the batches back, and nothing says whose they were.
