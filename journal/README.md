@@ -599,7 +599,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [Just after a vouch, `db status` asks for another](bugs/db-status-asks-for-a-second-vouch.md) | A model testing the clients, a wrong answer | Fixed |
 | [Java's reader, and two examples, take another history's tail for their own](bugs/position-of-another-history.md) | A model testing the clients, a wrong answer | Fixed |
 | [A node that is short of memory closes a modest client's connection too](bugs/closed-reader-waits-for-guard.md) | Found by reading, a stall | Fixed |
-| [A greedy client's ended calls keep their memory, so a node closes every connection](bugs/ended-calls-keep-memory.md) | The suite, an overrun of memory | **Open** |
+| [A greedy client's ended calls keep their memory, so a node closes every connection](bugs/ended-calls-keep-memory.md) | The suite, an overrun of memory | Fixed |
 | [A restore from a backup that is older than an accepted loss can undo that loss](bugs/old-backup-undoes-loss.md) | A model attacking the search for late entries, a wrong answer and a loss | Fixed |
 | [A node that is cut off gives up entries that the others have](bugs/loss-through-lone-node.md) | Found by the suite, a loss | Fixed |
 | [`accept-loss` advises giving up what a restarting holder has](bugs/loss-while-holder-restarts.md) | Found by the suite, wrong advice | Fixed |

@@ -21,7 +21,7 @@ The aim of 25 minutes is missed. Nodes under the race detector take most of the 
 |---|---|---|---|
 | `TestACrowdEndsWithItsLastWriter`, which refused a submission | 7 in 300 on busy cores | A writer joins the crowd only at an answer that finds it not sending. Five appends could all miss that, and two to four more always did | The test's |
 | `TestStories`, which refused the same one | 0 in 29 runs of its seven stories | **Not found.** The runs were on starved cores, all but two without the race detector and in memory, and seven with nodes paused for up to 0.6 s | Unknown |
-| `TestAModestClientKeepsItsConnectionWithTheShippedHeap` | One run of CI, and 2 in 42 | [An open bug](bugs/ended-calls-keep-memory.md). The test is now marked, and a twin without deadlines is not | The system's |
+| `TestAModestClientKeepsItsConnectionWithTheShippedHeap` | One run of CI, and 2 in 42 | [A bug](bugs/ended-calls-keep-memory.md), since fixed | The system's |
 | `TestEmptyDisksThatHaveJoinedAnOlderEtcdStillCountAsLostInARestore` | One run of CI | The one disk that it keeps had no copy yet. Removing that copy gives the same failure | The test's |
 | `TestTutorial`, `TestARetryAfterAnAcceptedLossDoesNotRepeatAnEntryThatWasKept` | Once each, on busy cores | A false failover moved the log before a step that names its segment | The tests' |
 | `TestArchivesThatWereTakenBackAreNotTakenAgainByARetry` | 2 in 85 | The client ended its first attempt half way, when its node was taken for lost | The test's |

@@ -21,7 +21,6 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
@@ -185,9 +184,6 @@ var hogs = map[string]func(hog){
 
 func TestANodeStaysUnderAGigabyteWhateverItsClientsDo(t *testing.T) {
 	t.Parallel()
-	if knownbug.Sometimes(t, "ended-calls-keep-memory", "a modest client lost its connection", `is not less than "1024"`) {
-		return
-	}
 	require.NoError(t, everyHog(t, localtest.PlainBinary(t), bounded), "a modest client lost its connection")
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/harness/localcluster/localtest"
 )
 
@@ -26,9 +25,6 @@ func TestGreedyClientsHoldBoundedMemoryWithTheShippedHeap(t *testing.T) {
 }
 
 func TestAModestClientKeepsItsConnectionWithTheShippedHeap(t *testing.T) {
-	if knownbug.Sometimes(t, "ended-calls-keep-memory", "a modest client lost its connection", `is not less than "1024"`) {
-		return
-	}
 	require.NoError(t, everyHog(t, shippedBinary(t), bounded), "a modest client lost its connection")
 }
 
