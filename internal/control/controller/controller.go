@@ -129,6 +129,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 	peers.OnChange(c.reviewAll)
 	e.Every(reviewEvery, c.reviewDue)
 	takeOverMethod.Serve(e, c.serveTakeOver)
+	serviceMethod.Serve(e, c.serveService)
 	return c
 }
 

@@ -30,7 +30,9 @@ type takeOverRequest struct {
 // works, or if it has failed to mend the log before. Anyone else keeps the pause short by staying put.
 func (s *logState) nextSequencer(cause *cause) string {
 	own := s.sequencers.Sequencer(s.log)
-	if own == nil || own.Err != nil && cause.Kind != chain.ForSlow {
+	if own == nil {
+		return cmp.Or(cause.Heir, s.Name)
+	} else if own.Err != nil && cause.Kind != chain.ForSlow {
 		return s.Name
 	}
 	if request := s.pendingSwap(); request != nil && len(request.Nodes) > 0 {

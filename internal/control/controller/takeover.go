@@ -8,6 +8,7 @@ import (
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
 	"github.com/switchyard-log/switchyard/internal/flow/timeouts"
 	"github.com/switchyard-log/switchyard/internal/log/sequencer"
+	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/meta/chain"
 	"github.com/switchyard-log/switchyard/loop"
 )
@@ -29,6 +30,8 @@ func (s *logState) assessOther() *cause {
 		}
 		if troubled := s.log.Troubled(); troubled > timeouts.Probe && s.peers.Get(open.Sequencer).Up {
 			return &cause{Kind: chain.ForFailure, Reason: noProgress, Since: s.Now().Add(-troubled), Unconfirmed: true}
+		} else if s.log.Service() == virtuallog.Starved {
+			return &cause{Kind: chain.ForFailure, Reason: noProgress, Unconfirmed: true, OnlyStarved: true}
 		}
 		return nil
 	}
@@ -81,8 +84,8 @@ func (s *logState) turn(quorum health.Quorum) (wait time.Duration) {
 // take to be made again, since a node that is back from a cut may reach the store before any other node.
 func (s *logState) corroborate(t *loop.Task, assess func() *cause) *cause {
 	cause := assess()
-	if cause != nil && cause.Unconfirmed && cause.Kind != chain.ForTakeover && sequencer.Probe(t, s.Endpoint, s.log) == nil {
-		return nil
+	if cause != nil && cause.Unconfirmed && cause.Kind != chain.ForTakeover && (cause.OnlyStarved || sequencer.Probe(t, s.Endpoint, s.log) == nil) {
+		return s.relieveStarved(t)
 	}
 	for began := t.Now(); cause != nil && cause.Unconfirmed && cause.Kind == chain.ForTakeover; {
 		if t.Since(began) > 2*timeouts.Reconnect {

@@ -67,10 +67,11 @@ type Gateway struct {
 	logStates map[*virtuallog.Log]*logState
 	used      []*virtuallog.Log // those whose logState has looks
 	traffic   Traffic
-	submitter sequencer.Submitter // serves all the outboxes
-	readers   list.List           // of *Reader
-	reads     uint64              // how many there have been
-	verdicts  uint64              // how often the nodes' verdicts on each other have changed
+	submitter sequencer.Submitter  // serves all the outboxes
+	answered  map[string]time.Time // when each node last answered a submission
+	readers   list.List            // of *Reader
+	reads     uint64               // how many there have been
+	verdicts  uint64               // how often the nodes' verdicts on each other have changed
 	// full names the nodes whose disks are, and roomy counts the others that could take a segment.
 	full  []string
 	roomy int
@@ -97,6 +98,7 @@ type logState struct {
 func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, headroom *headroom.Limiter) *Gateway {
 	g := &Gateway{StripeBytes: DefaultStripeBytes, endpoint: e, peers: peers, logs: logs, headroom: headroom, logStates: map[*virtuallog.Log]*logState{}}
 	g.submitter = sequencer.Submitter{Endpoint: e, ClusterVersion: logs.Store.ClusterVersion}
+	g.answered = map[string]time.Time{}
 	g.WhyStopped = func(*virtuallog.Log) string { return "" }
 	g.Credit = credit.NewLedger(e.Loop, g.limitOf)
 	logs.OnChange(func(log *virtuallog.Log) {

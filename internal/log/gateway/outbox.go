@@ -287,6 +287,8 @@ func (o *outbox) retry(err error) {
 
 // deliver takes the answers to a submission of count requests, and hands out those that have no unanswered append before them.
 func (o *outbox) deliver(from *chain.Segment, start mark, count int, answers []dedup.Answer) {
+	o.log.NoteService(from.ID, virtuallog.Served)
+	o.answered[from.Sequencer] = o.endpoint.Now()
 	gone := o.added.requests - o.queue.Len() - start.requests // They were answered on another stream, or given up.
 	answered := o.queue.Items()[max(-gone, 0):max(count-gone, 0)]
 	prefetchRequests(answered)
@@ -350,6 +352,9 @@ func (o *outbox) runWatchdog(t *loop.Task) {
 		if t.Since(began) > 2*watchEvery && o.progress.Before(t.Now().Add(-watchEvery)) {
 			o.progress = o.progress.Add(min(t.Since(began), t.Since(o.progress)) - watchEvery)
 		}
+		if o.starves(t.Now()) {
+			o.log.NoteService(o.target.ID, virtuallog.Starved)
+		}
 		switch waited, resend := t.Since(o.progress), o.peers.Stretch(timeouts.Resend+o.window.Allowance()); {
 		case o.queue.Len() == 0:
 			return
@@ -364,6 +369,18 @@ func (o *outbox) runWatchdog(t *loop.Task) {
 			o.log.Trouble()
 		}
 	}
+}
+
+// starves reports whether appends have waited for longer than a sequencer may cope by itself. While
+// its node answers another log's, they only wait for their turn. A time in which that node
+// did not even answer pings shows nothing new.
+func (o *outbox) starves(now time.Time) bool {
+	limit := o.peers.Stretch(timeouts.Coping + o.window.Allowance())
+	if o.queue.Len() == 0 || now.Sub(o.progress) <= limit {
+		return false
+	}
+	p := o.peers.Get(o.target.Sequencer)
+	return p.Up && now.Sub(p.Since) > limit && now.Sub(o.answered[p.Name]) > limit
 }
 
 func (o *outbox) failAll(err error) {

@@ -50,6 +50,15 @@ func (s *Sequencer) Active(within time.Duration) bool {
 	return s.flights.Len() > 0 || s.host.Since(s.progress) < within
 }
 
+// Misses reports whether any appends that a node has had waiting for seconds must be held up on the
+// way here: the sequencer holds none up, and its node has had nothing of that node's, for any log.
+// That is never so of a node that is merely overloaded, or has just worked off a backlog.
+func (s *Sequencer) Misses(node string) bool {
+	h := s.host
+	return s.is(Open) && len(s.queue) == 0 && s.window.Age(h.Now()) < timeouts.Queueing &&
+		min(h.Since(h.inTouch[node]), h.Since(h.peers.RunningSince())) >= timeouts.Coping
+}
+
 // Failing names the nodes that the loglet has given up on.
 func (s *Sequencer) Failing() []string {
 	if s.appender == nil {

@@ -33,6 +33,8 @@ type Host struct {
 	wakeLine    wakeLine
 	listeners   *Listeners
 	mailboxes   map[string]*mailbox // by node
+	// inTouch is when a submission of each node last arrived, or was answered.
+	inTouch map[string]time.Time
 	// spills counts the files that have been written to Spills. While one is being written, spilling is set.
 	spills   uint64
 	spilling bool
@@ -83,6 +85,7 @@ func NewHost(e *rpc.Endpoint, incarnation uint64, logs *virtuallog.Logs, peers *
 	h := &Host{Endpoint: e, incarnation: incarnation, logs: logs, peers: peers, limits: limits, roles: map[*virtuallog.Log]*role{}}
 	h.listeners, h.mailboxes, h.InlineBytes, h.OnWake = listeners, map[string]*mailbox{}, InlineBytes, func(*virtuallog.Log) {}
 	h.sequenced, h.MinCompressed = map[string]*virtuallog.Log{}, DefaultMinCompressed
+	h.inTouch = map[string]time.Time{}
 	h.Quotas = metering.New(e, incarnation, logs, peers)
 	h.Quotas.OnMeter, h.equalShare = h.startMetering, logs.Store.EqualShare
 	logs.OnChange(h.arrange)

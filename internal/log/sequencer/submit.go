@@ -88,12 +88,14 @@ func (s *Submitter) Submit(log *virtuallog.Log, to *chain.Segment, sequence Stre
 	r.records, r.Blobs, r.Refs = r.records[:0], r.Blobs[:0], r.Refs[:0]
 }
 
-func (h *Host) serveSubmit(_ string, req *submitRequest, reply func(*submitReply, error)) {
+func (h *Host) serveSubmit(from string, req *submitRequest, reply func(*submitReply, error)) {
+	h.inTouch[from] = h.Now()
 	s, err := h.findInbox(&req.to)
 	if err == nil && req.bytes == 0 { // It is from this node, and so has not been unpacked.
 		err = req.check()
 	}
 	finish := func(answers []dedup.Answer, err error) {
+		h.inTouch[from] = h.Now()
 		reply(&submitReply{answers, req.inColumns}, err)
 		req.Refs.Release()
 		recordLists.Put(req.pooled)

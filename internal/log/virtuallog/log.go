@@ -42,6 +42,7 @@ type Log struct {
 
 	// The open segment's sequencer has been failing this node between these times.
 	troubleFrom, troubleTo time.Time
+	service                service
 	// nextInquiry is when this node may next ask whether that is because the log has moved.
 	nextInquiry time.Time
 	// paced is when [Log.Pace] was last called.
