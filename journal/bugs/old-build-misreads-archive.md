@@ -9,4 +9,4 @@ Found by a model testing [the wider digests](reused-token-acknowledged.md), whic
 - **The same elsewhere.** 0.2.0 refused a data directory and a backup of the metadata, and restored a log's backup rightly. By reading, the format of snapshots is unchanged, and only a forked database's has a newer version.
   But its `inspect --dump` panicked, and its restore took the folder `segments` if the rest of the directory was gone. From version 3 on that folder has [an empty file](../../internal/storage/disk/names.go) whose name 0.2.0 refuses.
 - **Cost.** 0.2.0 cannot read even an older segment that was archived after `upgrade confirm`. A restore fetches the index of a segment that has no parts left twice.
-- **Tests.** `TestRelease020FindsButCannotReadWhatIsArchivedAtVersion3`, in `internal/loglets/archive`, and `TestTheSegmentsAloneShutRelease020OutOnceTheUpgradeIsConfirmed`, in `test/e2e`. Neither runs 0.2.0, which was tried by script.
+- **Tests.** `TestRelease020FindsButCannotReadWhatIsArchivedAtVersion3`, in `internal/loglets/archive`, and `TestTheSegmentsAloneShutRelease020Out`, in `test/e2e`. Neither runs 0.2.0, which was tried by script.

@@ -159,3 +159,24 @@ Five tests then failed in one full run of `8bca06a`'s code, on a machine that ha
 | `TestMetricsCountWhatHappened` | It waited for exactly two under-replicated segments | A false failover, which its log shows, had added one |
 | `TestAReaderOfOneLogCannotStopAnother…` | An append took 2.4 s, against 1 | It bounds a latency in real time |
 | `TestAnAccessTokenForEachService` | 7.5 s of processor time, against 6 | Not known |
+
+## The tests of `94f429be` that `378d6628` lacks
+
+A model that wrote none of them compared the 17 tests that are gone with their replacements. It read the four new skips, and each existing test that changed in `15f37286..378d6628`.
+
+| Gone | Verdict |
+|---|---|
+| `TestStatusNamesEachOfManyLogsOnTheFastRule` | Its finding is gone, but it was the only test of the list that `status --all` prints for a group. **Restored** as `TestStatusNamesEachOfAGroupsLogsIfAskedForAll` |
+| `TestAnUpgradeLeavesOnlyTheNamedLogsOnTheFastRule` | The upgrade now does the opposite, which is tested. But nothing gave `--keep-fast`, which scripts may still do. **Restored** as a line of `TestARollingUpgradeGivesLogsTheFourthCopy…` |
+| `TestABeginThatNoWitnessHeardOf…`, `TestARestoreWithoutOneMachineFindsASegment…` | Put back and run, both are stuck on all three layouts. They need a begin to commit with the witnesses silent, which `TestTheBeginWaitsForTheWitnesses` now forbids. The replacements check the same entries. **The first no longer requires that the log goes on without `n1`** |
+| `TestARestartNeedsNoOperatorOnceThreeNodesHaveShrunk`, `TestACleanStopFirstDoesWithoutAMachineThatIsDead` | **Weaker, as the product is.** Both passed without memos, which is to say through a reboot. Their replacements have memos, and a reboot beside a dead node now waits for a vouch. That is [a known issue](../bugs/restart-beside-dead-node.md), and the price of three voters that stay three |
+| `TestACleanStopOutlastsAPauseOfTheOtherVoter` | Moved to five nodes, where a stop still removes a dead member. As strict there |
+| `TestALogHasTheFastRuleOnlyIfItIsAskedFor`, `TestARollingUpgradeChangesNoCommitRule` | Mirrored for the new default, with more checks |
+| `TestARefusedWriterKeepsItsPlace`, `TestOnlyAComputingJobBorrows…` | Stricter: the same load and bound with no refusal, and no job borrows |
+| `TestThisBuildDoesNotJoinTheFirstRelease`, `TestTheSegmentsAloneShutRelease020OutOnce…` | The first is stricter. The second lacks only its half at cluster version 2 |
+| `TestAHeldTrimIsNotRecordedWhile…`, `TestALossShutsBuildsOfVersion1Out…`, `TestFindingsCrossBetween…` | They ran at cluster version 1 or 2, or beside a build of those. This build refuses both, which is tested |
+| `TestTheReadmeHasThisWholeProgram` | The README now has a part of the program, and all of that part is compared |
+
+Two skips are for builds that `make upgrade-check` supplies, and one is for the run of the client's tests that has only gRPC. The fourth, for a machine without a tmpfs, skips in CI too, where it should fail. It was left as it is.
+
+Of the changed tests, two were weaker: the memory tests that were marked for [a bug](../bugs/ended-calls-keep-memory.md), and have lost their marks again. The others are as strict, or stricter. Three expect an answer that a fix changed: `UNKNOWN` or `Unavailable` for a token that is unheard of or disabled, and an earlier build's refusal of a backup with tags.

@@ -46,6 +46,7 @@ func TestARollingUpgradeGivesLogsTheFourthCopyUnlessTheyChoseWitnesses(t *testin
 	require.Contains(t, run.fails("upgrade", "confirm"), "(early, orders)")
 	require.NotContains(t, run.ok("log", "describe", "orders"), "fourth copy:")
 	c.confirmUpgrade(t, versionBeforeUpgrade())
+	run.ok("upgrade", "confirm", "--yes", "--keep-fast", "orders") // A script for 94f429be may give that flag.
 	deadline := bounded(t)
 	for !strings.Contains(run.ok("log", "describe", "orders"), "fourth copy:") {
 		require.NoError(t, deadline.Err(), "the log has got no holder")
