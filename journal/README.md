@@ -893,3 +893,4 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [One team's refused creations keep another from creating its log](bugs/refused-creations-block-another.md) | A model testing access, a stall | Fixed |
 | [An import that has met a stop says "the log is stopped" for good](bugs/import-stays-stopped.md) | A model testing the clients, a wrong message | Fixed |
 | [A sequencer that gets pings but no appends keeps its log](bugs/sequencer-gets-no-appends.md) | A model testing faults of the field, a stall | Fixed |
+| [`log delete` loses its race with the sequencer again and again](bugs/deletion-loses-its-race.md) | A model recording requests under faults, a stall | Fixed |

@@ -95,3 +95,23 @@ func TestALogKeepsItsTailIfItsDeletionWasAbandonedJustBeforeARestore(t *testing.
 		})
 	}
 }
+
+// What a deletion does between its seal and its commit takes longer than a sequencer leaves to whoever has sealed its segment.
+func TestALogIsDeletedThoughItsFenceIsSlowToRead(t *testing.T) {
+	t.Parallel()
+	tell(t, setting{nodes: 5}, func(s *scenario) {
+		s.readAll(s.n1)
+		s.mending(s.net.addRule(func(m *message) bool {
+			if m.from != s.n5.name || m.method != "quorum.read" && m.method != "quorum.bulkread" {
+				return false
+			}
+			s.net.deliverAfter(400*time.Millisecond, m)
+			return true
+		}))
+		_, err := ask(s.task, s.n5, 30*time.Second, func(t *loop.Task, n *node) (any, error) { return nil, n.engine.DeleteLog(t, s.name, 1) })
+		if err != nil {
+			s.expect(false, "after 30 s the deletion gave %q, and the log had been handed over %d times", err, s.chain().Open().Number)
+		}
+		s.over = true
+	})
+}

@@ -110,6 +110,8 @@ type logState struct {
 	heir string
 	// blindTries counts those that were asked while this node could not reach the metadata store.
 	blindTries int
+	// heldUntil is how long it is left to a deletion. See deleting.go.
+	heldUntil time.Time
 }
 
 // New starts a node's controller.
@@ -130,6 +132,7 @@ func New(e *rpc.Endpoint, logs *virtuallog.Logs, peers *health.Table, placer *pl
 	e.Every(reviewEvery, c.reviewDue)
 	takeOverMethod.Serve(e, c.serveTakeOver)
 	serviceMethod.Serve(e, c.serveService)
+	deletingMethod.Serve(e, c.serveDeleting)
 	return c
 }
 

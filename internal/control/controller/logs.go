@@ -87,7 +87,7 @@ func (c *Controller) leastLoaded() []string {
 // Delete deletes a log. It seals first, so that a node which has not heard cannot
 // acknowledge appends to a log that is gone.
 func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) error {
-	for !log.Deleted {
+	for hasLost := false; !log.Deleted; {
 		if err := c.logs.Store.CheckWritable(t); err != nil {
 			return err
 		}
@@ -95,6 +95,9 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		announced := log.Chain.Open().Number
 		if err := c.BeforeDelete(t, log.Chain.ID, announced); err != nil {
 			return err
+		}
+		if hasLost {
+			c.holdHandovers(t, log)
 		}
 		open, successor := log.Chain.Open(), log.Chain.Successor
 		var end *batch.Boundary
@@ -127,6 +130,7 @@ func (c *Controller) Delete(t *loop.Task, log *virtuallog.Log, request uint64) e
 		if _, err := c.logs.Store.Delete(t, log.Name(), open.ID, successor.Identity(), request, fence); err != nil {
 			return err
 		}
+		hasLost = true // Or else the loop ends.
 	}
 	return nil
 }
