@@ -863,7 +863,7 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [A small database takes far more memory than is advised](bugs/small-database-memory.md) | A model testing faults from the field, a crash | Fixed |
 | [Busy logs and clients together take a node's last descriptors](bugs/logs-take-last-descriptors.md) | A model testing the core at its limits, an outage | Fixed |
 | [The readers of many stuck logs get a healthy log's reads refused](bugs/stuck-logs-refuse-reads.md) | A model testing the core at its limits, a stall | Fixed |
-| [Settled answers, or many gateways together, take a node past its memory](bugs/budgets-pass-memory.md) | A model testing the core at its limits, a crash | **Open** |
+| [Settled answers, or many gateways together, take a node past its memory](bugs/budgets-pass-memory.md) | A model testing the core at its limits, a crash | **Partly fixed** |
 | [`status` gives no warning before `--metadata-certs` expire](bugs/etcd-certificate-unwatched.md) | A model testing the operator's tools, a missing warning | Fixed |
 | [The runbook's rescue backup fails on a cluster with TLS](bugs/rescue-needs-as-node.md) | A model testing the operator's tools, a wrong document | Fixed |
 | [Services that append now and then fill the deduplication table](bugs/idle-writers-fill-table.md) | A model testing the clients, a stall | Fixed |

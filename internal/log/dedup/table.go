@@ -107,6 +107,9 @@ func (t *Table) Bytes() int { return t.named.bytes + t.unnamed.bytes }
 // FingerprintBytes is the memory that the names of forgotten writers take, beside [Table.Bytes].
 func (t *Table) FingerprintBytes() int { return t.forgotten.bytes }
 
+// Settled is how many settled answers the table keeps, beside [Table.Bytes].
+func (t *Table) Settled() int { return t.named.settled }
+
 // Limits returns the limits that are in force.
 func (t *Table) Limits() Limits { return t.limits }
 

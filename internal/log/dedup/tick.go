@@ -31,6 +31,8 @@ func Tick(elapsed, longestCommit time.Duration, limits Limits) batch.Record {
 // otherwise never give up. It holds for one batch. A zero is no bound.
 type Room struct {
 	Named, Unnamed, Fingerprints int
+	// Settled replaces that of the [Limits], and so lasts beyond the batch. It needs cluster version 5.
+	Settled int
 	// AfterLapse has a table keep fingerprints after a lapse too. It needs cluster version 5.
 	AfterLapse bool
 }
@@ -39,7 +41,7 @@ type Room struct {
 func (room Room) Tell(tick batch.Record) batch.Record {
 	tick.PipelineStart, tick.ExpectTail = uint64(room.Named), batch.Position(room.Fingerprints)
 	tick.Digest = batch.Digest(min(room.Unnamed, math.MaxInt32))
-	tick.MayNotRaise = room.AfterLapse
+	tick.MayNotRaise, tick.Generation = room.AfterLapse, uint64(room.Settled)
 	return tick
 }
 
@@ -57,6 +59,7 @@ func (t *Table) tick(r *batch.Record) {
 	elapsed := time.Duration(r.Sequence).Truncate(TickEvery) // as a checkpoint keeps it
 	t.clock += elapsed
 	t.limits.Window, t.limits.Bytes = time.Duration(r.Epoch), int(r.Settled)
+	t.limits.Settled = cmp.Or(int(r.Generation), t.limits.Settled)
 	period := t.limits.Window
 	if !r.Named { // A stored tick of cluster version 1 keeps its rule, since every node must forget the same writers.
 		period += t.commits.get()

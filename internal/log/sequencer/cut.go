@@ -89,7 +89,11 @@ func (s *Sequencer) prepareDraft(now time.Time) (room dedup.Room) {
 	d.Ceiling, room = s.host.ceiling(s.log.Name(), s.dedupState, now)
 	d.IsCopy, d.Branch, d.Admit = s.Segment.Source != nil, s.log.Chain.ID, s.admitter(now)
 	d.AdminsOnly = s.log.Chain.Policy.AdminsOnly
-	room.AfterLapse = s.host.logs.Store.ClusterVersion() >= version.V5
+	if s.host.logs.Store.ClusterVersion() >= version.V5 {
+		room.AfterLapse, room.Settled = true, min(room.Settled, s.host.limits.Settled)
+	} else {
+		room.Settled = 0
+	}
 	d.AfterLapse = room.AfterLapse
 	return room
 }

@@ -10,16 +10,12 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
-	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
 )
 
 func TestSettledAnswersStayWithinTheNodesMemoryForTables(t *testing.T) {
-	if knownbug.Open(t, "budgets-pass-memory", "the table has outgrown the node's share") {
-		return
-	}
 	live := func() int {
 		var stats runtime.MemStats
 		runtime.GC()

@@ -10,6 +10,8 @@ import (
 const (
 	// Any log's table may have leastCeiling bytes, which is room for hundreds of writers, whatever the others hold.
 	leastCeiling = 128 << 10
+	// It may also keep leastSettled settled answers. One takes about settledBytes, with the room that is spare around it.
+	leastSettled, settledBytes = 4096, 32
 	// A node goes on reporting tables that it has handed over for this long, by when the next node's report has them.
 	reportedFor = 2 * time.Second
 )
@@ -24,10 +26,11 @@ type tableCount struct {
 }
 
 // A tableSize is the bytes of some logs' writers and fingerprints together, and those of the fingerprints alone.
-type tableSize struct{ logs, bytes, fingerprints int }
+// It also has the number of their settled answers, which other nodes are not told.
+type tableSize struct{ logs, bytes, fingerprints, settled int }
 
 func (s *tableSize) add(more tableSize) {
-	*s = tableSize{s.logs + more.logs, s.bytes + more.bytes, s.fingerprints + more.fingerprints}
+	*s = tableSize{s.logs + more.logs, s.bytes + more.bytes, s.fingerprints + more.fingerprints, s.settled + more.settled}
 }
 
 // ReportTables tells the other nodes what the tables of the logs that this one sequences take.
@@ -49,7 +52,7 @@ func (c *tableCount) report(now time.Time) tableSize {
 // countIn makes the table's present size a part of one total and of no other. With nil it is a part of none.
 func (l *dedupState) countIn(total *tableSize) {
 	if l.total != nil {
-		l.total.add(tableSize{-l.counted.logs, -l.counted.bytes, -l.counted.fingerprints})
+		l.total.add(tableSize{-l.counted.logs, -l.counted.bytes, -l.counted.fingerprints, -l.counted.settled})
 	}
 	// A table that is put away counts as before. Otherwise tables could outgrow the node while they take turns, and then all wake at once.
 	if l.total = total; l.stowed == nil {
@@ -57,6 +60,7 @@ func (l *dedupState) countIn(total *tableSize) {
 	}
 	if l.table != nil {
 		l.counted.bytes, l.counted.fingerprints = l.table.Bytes()+l.table.FingerprintBytes(), l.table.FingerprintBytes()
+		l.counted.settled = l.table.Settled()
 	}
 	if total != nil {
 		total.add(l.counted)
@@ -90,7 +94,7 @@ func (h *Host) ceiling(log string, l *dedupState, now time.Time) (int, dedup.Roo
 	here.add(h.tables.followed)
 	for _, p := range h.peers.All() {
 		if p.Name != h.Name && !p.Absent() {
-			everywhere.add(tableSize{p.Load, p.TableBytes, p.FingerprintBytes})
+			everywhere.add(tableSize{p.Load, p.TableBytes, p.FingerprintBytes, 0})
 		}
 	}
 	free := min(h.TableBytes-here.bytes, 2*h.TableBytes-everywhere.bytes) + own.bytes
@@ -102,5 +106,14 @@ func (h *Host) ceiling(log string, l *dedupState, now time.Time) (int, dedup.Roo
 	return ceiling, dedup.Room{
 		Named: ceiling / 2, Unnamed: max(1, min(ceiling, share)/4),
 		Fingerprints: max(leastCeiling, forFingerprints, share/2),
+		Settled:      h.roomForSettled(here, own),
 	}
+}
+
+// roomForSettled is how many settled answers a table may keep. Those of a node's tables get half as
+// much memory as the tables, on top of that. One may have half of what the others leave. A table
+// sheds only as it is appended to, so one that finds nothing left has half of an equal share.
+func (h *Host) roomForSettled(here, own tableSize) int {
+	all := h.TableBytes / 2 / settledBytes
+	return max(leastSettled, (all-here.settled+own.settled)/2, all/max(here.logs, 1)/2)
 }
