@@ -44,17 +44,17 @@ func TestAClosedWriterSendsNothingMore(t *testing.T) {
 	virtually(t, 3, func(t *testing.T, f *fakeCluster, log *Log) {
 		f.nodes[0].holding.shut()
 		l := newNumberedWriter(t, log.client)
-		for range quietRequests + 1 { // A quiet writer holds the last back.
-			l.send(1)
-			time.Sleep(ms)
-		}
+		l.send(1)
+		time.Sleep(slowAnswer)
+		l.send(1) // A quiet writer holds this back.
+		time.Sleep(ms)
 		takes(t, 0, 0, func() { l.w.Close() })
 		for _, err := range l.errs {
 			wantError(t, err, ErrUnknown)
 		}
 		f.nodes[0].holding.open()
 		time.Sleep(time.Minute)
-		if got := f.contents(); len(l.errs) != quietRequests+1 || len(got) != 1+quietRequests {
+		if got := f.contents(); len(l.errs) != 2 || len(got) != 2 {
 			t.Errorf("%d Sends failed, and the log has %q", len(l.errs), got)
 		}
 	})

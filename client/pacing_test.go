@@ -39,8 +39,8 @@ func TestOnlyAQuietWriterHoldsItsAppendsBehindThoseThatAreUnanswered(t *testing.
 		apart   time.Duration
 		want    int
 	}{
-		{1, 2 * ms, quietRequests},
-		{1, 220 * ms, quietRequests}, // as in a failover
+		{1, 2 * ms, 6},
+		{1, 60 * ms, 6}, // as in a failover
 		{1, slowAnswer, 1},
 		{100, 2 * ms, 6},
 		{100, slowAnswer / 5, 6}, // The last is sent once the first is slow.

@@ -119,7 +119,7 @@ func (r *appendRequest) encode(glue []byte, putEntries func(glue []byte, b *batc
 // An appendResponse is an api.AppendStreamResponse. Each message overwrites the last.
 type appendResponse struct {
 	outcomes []answer
-	few      [quietRequests]answer // where outcomes lies until it is longer
+	few      [fewRequests]answer // where outcomes lies until it is longer
 	// news has the other fields. It is nil for the usual response, which has only positions.
 	news *api.AppendStreamResponse
 }

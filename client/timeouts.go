@@ -91,7 +91,7 @@ func (o *outage) attempt(leastTimeout, spread time.Duration) (pause, timeout tim
 }
 
 // A writer with fewer than busySends in the last second or two is quiet. Such writers come in
-// tens of thousands, so each has few requests in flight: see [quietRequests].
+// tens of thousands, so they hold back while the cluster is slow: see [slowAnswer].
 const busySends = 20
 
 // activity remembers a writer's count of Sends at the last two turns of a second.
