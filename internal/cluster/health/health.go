@@ -92,6 +92,8 @@ type Table struct {
 	// awayUntil is abstainUntil without the hiccups: see [Table.abstainsOn].
 	awayUntil time.Time
 	resumed   time.Time
+	// recoveredAt is when the last node to return will have been back for [recoveryLasts].
+	recoveredAt time.Time
 
 	// typicalFsync is as of typicalAt. See [Table.Stretch].
 	typicalFsync time.Duration

@@ -117,7 +117,7 @@ func TestOnlyANodeThatTheClusterStillUsesIsUnmet(t *testing.T) {
 
 func TestATakeoverDoesNotWaitForTheMostPatientReplica(t *testing.T) {
 	inCluster(t, func(c *cluster) {
-		c.nodes["b"].Get("a").estimator.observe(30*time.Millisecond, c.Now())
+		c.nodes["b"].Get("a").estimator.observe(30*time.Millisecond, c.Now(), false)
 		c.Isolate("a")
 		c.Sleep(promptly + beatEvery)
 		if got := c.verdictAt("d"); got != Replace {
