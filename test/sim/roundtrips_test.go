@@ -71,3 +71,31 @@ func TestDeliveryThroughGatewaysTakesUnderFourRoundTrips(t *testing.T) {
 		})
 	}
 }
+
+// The handover that replaces a lost replica comes just after a failover, and so meets its backlog.
+func TestABurstTakesNoLongerAfterAReplicaIsReplacedThanAfterASwap(t *testing.T) {
+	t.Parallel()
+	burstAfter := func(handOver func(*scenario)) (took time.Duration) {
+		tell(t, setting{nodes: 7}, func(s *scenario) {
+			s.stretchLinks()
+			s.write(s.n1)
+			handOver(s)
+			s.awaitSegment(1)
+			s.wait(time.Second)
+			began := s.now
+			_ = loop.Each(s.task, make([]struct{}, 15), func(t *loop.Task, _ int, _ struct{}) error {
+				w := s.newWriter(true)
+				w.add(checker.Batch{Entries: 1}, 128<<10)
+				s.expect(w.flush(t, s.sequencer(), 10*time.Second), "an append was not answered")
+				return nil
+			})
+			took = s.now - began
+		})
+		return took
+	}
+	afterSwap := burstAfter(func(s *scenario) { s.swapTo("quorum", "n1", "n2", "n4") })
+	afterLoss := burstAfter(func(s *scenario) { s.n3.cutPower() })
+	if afterLoss > afterSwap+longRoundTrip/2 {
+		t.Errorf("a burst took %v after a swap, and %v after the loss of a replica", afterSwap, afterLoss)
+	}
+}

@@ -60,7 +60,7 @@ func (h *Host) Close(t *loop.Task, log *virtuallog.Log, s *chain.Segment, next *
 	if s.ID == log.Chain.Open().ID {
 		log.Publish(s.ID, f.CommitPoint)
 		if r := h.roles[log]; r != nil {
-			if r.lastWindow = f.Window; r.following.Running() {
+			if r.lastWindow, r.wasPrompt = f.Window, f.Window == 0; r.following.Running() {
 				_ = r.dedupState.take(f, t.Now()) // Failing that, the rest is read from the loglet.
 			}
 		}

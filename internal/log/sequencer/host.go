@@ -67,7 +67,10 @@ type role struct {
 	lateBegins int
 	// lastWindow is the size of the open segment's window, if its sequencer has closed for this node while its commits were slow.
 	lastWindow int
-	shrinkage  shrinkage
+	// wasPrompt is set if it has closed while they were not. Then a failure, such as a lost replica, is no reason for a small window,
+	// which would take five round trips to open, just when a failover has left a backlog.
+	wasPrompt bool
+	shrinkage shrinkage
 
 	// The dedupState belongs to a sequencer that has begun, and otherwise to the task that is following one.
 	// A takeover keeps it until [Host.Begin] returns, even if its successor is closed or replaced, since it may still be replaying into it.
@@ -158,7 +161,7 @@ func (h *Host) arrange(log *virtuallog.Log) {
 // arrangeOpen closes the sequencer of the segment that has ended. If the new one is this node's, its successor is promoted.
 func (h *Host) arrangeOpen(log *virtuallog.Log, r *role) {
 	c, open := log.Chain, log.Chain.Open()
-	r.segment, r.lateBegins, r.lastWindow = open.ID, 0, 0
+	r.segment, r.lateBegins, r.lastWindow, r.wasPrompt = open.ID, 0, 0, false
 	r.unpark()
 	r.following.Cancel()
 	if r.open != nil {
