@@ -40,6 +40,7 @@ func (r *rig) openSegment() (segment, error) {
 
 // swap gives the log a segment on some nodes, of which the first is the sequencer.
 func (r *rig) swap(nodes ...string) error {
+	defer r.dealer.noteSwap()
 	return r.command(r.ctx, nil, "swap", logName, "--yes", "--nodes", strings.Join(nodes, ","))
 }
 

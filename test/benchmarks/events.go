@@ -160,8 +160,10 @@ func (r *rig) fail(n *node, harm fault, calm baseline) error {
 	if err := harm.do(r, n); err != nil {
 		return err
 	}
+	r.dealer.harmed.Store(n)
 	r.sleep(harm.hold - bench.SlotLength/2)
 	healed := r.nextSlot()
+	r.dealer.harmed.Store(nil)
 	if err := harm.undo(r, n); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ type rig struct {
 	chain  *chainWatch
 	report *report
 	board  *stamps.Board // with -stages
+	dealer dealer        // with -own-cores
 	// protocol is the one that the log starts on, and best the highest rate that has been found.
 	protocol string
 	best     float64
@@ -58,6 +59,7 @@ func measure(ctx context.Context, b benchmark) (_ *report, err error) {
 		}
 	}()
 	r := &rig{cluster: c, ctx: ctx, board: board, report: &report{Case: b.name}, protocol: "quorum"}
+	r.dealer.swapped = make(chan struct{}, 1)
 	fmt.Printf("%s: %d nodes, %d clients, TLS %v\n", b.name, len(c.nodes), max(b.load.clients, 1), *secure)
 	r.sleep(2 * time.Second) // Nodes that have just started are still touching their heaps.
 	if err := r.runAll(b.before); err != nil {
