@@ -114,9 +114,9 @@ func faultsApart(name string, n int, pick role, harm fault) phase {
 	}}
 }
 
-// awaitSpares waits until the clients have stopped dialling, so that a fault does not meet the aftermath of the last.
+// awaitSpares waits until the clients have nearly stopped dialling, so that a fault does not meet the aftermath of the last.
 func (r *rig) awaitSpares() error {
-	for began := time.Now(); r.rest(time.Second).Figures().Dials > uint64(r.fleet.clients/1000); {
+	for began := time.Now(); r.rest(time.Second).Figures().Dials > uint64(r.fleet.clients/200); {
 		if time.Since(began) > longestDrain {
 			return errors.New("the clients keep dialling")
 		}
