@@ -11,28 +11,31 @@ import (
 // This file has a router's attempts to connect. Its lock is held, but in the goroutines that try starts.
 
 // try makes one attempt at a node. While the router is settled nobody waits for it, so it is not part of an outage.
-func (r *router) try(n *node) {
+func (r *router) try(n *node) { r.tryAs(n, false) }
+
+// tryAs is try for a connection that may be meant to take the active one's place.
+func (r *router) tryAs(n *node, successor bool) {
 	// A large fleet's handshakes queue, and to give one up would only add another.
 	patience := connectTimeout + r.sparePause + min(r.nodes.currentSpread(), reconnectTimeout)
 	pause, timeout, watched := time.Duration(0), min(patience, maxConnectTimeout), ""
 	if r.state != settled {
 		pause, timeout = r.outage.attempt(connectTimeout, r.nodes.currentSpread())
 	}
-	if r.active != nil {
+	if r.active != nil && !successor {
 		watched = r.active.name
 	}
 	r.drop(&r.candidate)
 	c := r.nodes.connect(n, r)
-	r.candidate = c
+	r.candidate, c.successor = c, successor
 	c.longOutage.Store(timeout > longOutage)
 	attempt, urgent := r.nodes.attempt, r.state != settled
-	if r.heavy && r.state != searching {
+	if r.heavy && r.state != searching || r.spare != nil && !urgent {
 		attempt = r.nodes.choose
 	}
 	go func() {
 		var first *api.WatchNodeResponse
 		var greetErr error
-		err := attempt(c.ctx, pause, timeout, func(ctx context.Context, makeWay func()) error {
+		err := attempt(c.ctx, n, pause, timeout, func(ctx context.Context, makeWay func()) error {
 			if urgent && timeout > longOutage {
 				defer time.AfterFunc(overdueAfter, func() { r.locked(func() { r.passOver(c, makeWay) }) }).Stop()
 			}
@@ -109,7 +112,7 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 	}
 	r.candidate = nil
 	if r.state == connecting {
-		r.active, r.sparePause = c, 0
+		r.activate(c)
 		r.noSpareUntil = time.Now().Add(r.spareDelay(first))
 		r.wake(nil)
 		r.learn(first)
@@ -117,9 +120,15 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 		r.settle()
 		return
 	}
+	if c.successor {
+		r.wentBack(c)
+		return
+	}
 	r.drop(&r.spare)
 	r.spare = c
-	r.told(c, first)
+	if r.told(c, first); r.state == settled && r.spare == c {
+		r.settle()
+	}
 }
 
 // spareDelay is how long a router that has just connected leaves the handshakes to clients that have no connection.

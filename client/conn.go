@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -43,10 +44,12 @@ type conn struct {
 	watch    *watch
 	name     string
 	sameZone []string
-	// outOfTouch is what the watch's last response said. The router's lock guards it.
-	outOfTouch bool
+	// outOfTouch is set while the watch's last response says so, and is closed by one that does not. The router's lock guards it.
+	outOfTouch chan struct{}
 	// second is set if it is the second attempt of one [turn]. The router's lock guards it.
 	second bool
+	// successor is set on a candidate that is to become the active connection: see [router.goBack].
+	successor bool
 	// invited is set on a spare that has been asked whether it would take the client off a busy node. The router's lock guards it.
 	invited bool
 	// awaited counts the writers that wait for the node to start. Meanwhile the router makes no spare.
@@ -65,6 +68,9 @@ type conn struct {
 	silentFrom, silentTo time.Time
 	outage               outage
 	turn                 turn
+	// usual is about how long an answer takes, and lateUntil is set if the last took much longer.
+	usual     time.Duration
+	lateUntil time.Time
 }
 
 // connect returns a new conn, which must be closed. It does not wait for the network.
@@ -109,7 +115,7 @@ func (c *conn) attempt(ctx context.Context, connect func(context.Context) error)
 		pause, timeout := c.outage.attempt(least, spread)
 		c.mu.Unlock()
 		c.longOutage.Store(timeout > longOutage)
-		if err := c.nodes.attempt(ctx, pause, timeout, func(ctx context.Context, _ func()) error { return connect(ctx) }); err != errSilent || c.router == nil {
+		if err := c.nodes.attempt(ctx, c.node, pause, timeout, func(ctx context.Context, _ func()) error { return connect(ctx) }); err != errSilent || c.router == nil {
 			return err
 		}
 		c.router.awaitSearch(ctx)
@@ -127,12 +133,18 @@ func (c *conn) dial(ctx context.Context, endpoint string) (net.Conn, error) {
 	if c.nodes.dial != nil {
 		connect = c.nodes.dial
 	}
-	socket, err := connect(ctx, endpoint)
+	var socket net.Conn
+	err := c.nodes.doors.Load().knock(endpoint, func() (err error) {
+		socket, err = connect(ctx, endpoint)
+		return err
+	})
 	if err != nil {
 		return nil, cmp.Or(dial.LookupFailure(endpoint), reason(ctx, err))
 	}
 	if c.nodes.dial == nil { // A caller's dialer may keep its connections, to close them.
 		socket = direct.Own(socket)
+	} else if _, ok := socket.(syscall.Conn); ok {
+		c.nodes.doors.Store(&processDoors)
 	}
 	return socket, nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/switchyard-log/switchyard/api"
@@ -33,6 +34,8 @@ type nodes struct {
 	dialing, choosing chan struct{}
 	// retries is for the calls that are neither reads nor appends.
 	retries retryBudget
+	// doors is nil until a program's own dialer has shown that the endpoints are those of the process's network.
+	doors atomic.Pointer[doors]
 
 	mu   sync.Mutex
 	open map[*conn]struct{} // nil once closed
@@ -61,6 +64,9 @@ type node struct {
 
 func newNodes(endpoints []string, o options) *nodes {
 	ns := &nodes{options: o, open: map[*conn]struct{}{}, dialing: make(chan struct{}, 1), choosing: make(chan struct{}, 1)}
+	if o.dial == nil {
+		ns.doors.Store(&processDoors)
+	}
 	all := make([]node, len(endpoints))
 	for i, endpoint := range endpoints {
 		all[i].endpoint = endpoint
@@ -240,17 +246,17 @@ func (ns *nodes) lastFailure() string {
 type connector func(ctx context.Context, makeWay func()) error
 
 // attempt makes one connection attempt, after a pause and once no other is under way.
-func (ns *nodes) attempt(ctx context.Context, pause, timeout time.Duration, connect connector) error {
+func (ns *nodes) attempt(ctx context.Context, n *node, pause, timeout time.Duration, connect connector) error {
 	// A timeout is in proportion to the outage, which has gone on meanwhile.
-	return inTurn(ctx, ns.dialing, pause, func(queued time.Duration) time.Duration { return min(timeout+queued, maxConnectTimeout) }, connect)
+	return ns.inTurn(ctx, n, ns.dialing, pause, func(queued time.Duration) time.Duration { return min(timeout+queued, maxConnectTimeout) }, connect)
 }
 
 // choose is [nodes.attempt] for a connection that no call needs. Its timeout does not grow with the queue.
-func (ns *nodes) choose(ctx context.Context, pause, timeout time.Duration, connect connector) error {
-	return inTurn(ctx, ns.choosing, pause, func(time.Duration) time.Duration { return timeout }, connect)
+func (ns *nodes) choose(ctx context.Context, n *node, pause, timeout time.Duration, connect connector) error {
+	return ns.inTurn(ctx, n, ns.choosing, pause, func(time.Duration) time.Duration { return timeout }, connect)
 }
 
-func inTurn(ctx context.Context, turn chan struct{}, pause time.Duration, timeout func(queued time.Duration) time.Duration, connect connector) error {
+func (ns *nodes) inTurn(ctx context.Context, n *node, turn chan struct{}, pause time.Duration, timeout func(queued time.Duration) time.Duration, connect connector) error {
 	if !sleep(ctx, pause) {
 		return ctx.Err()
 	}
@@ -262,12 +268,15 @@ func inTurn(ctx context.Context, turn chan struct{}, pause time.Duration, timeou
 	}
 	makeWay := sync.OnceFunc(func() { <-turn })
 	defer makeWay()
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout(time.Since(due)), errSilent)
-	defer cancel()
-	if err := connect(ctx, makeWay); err != nil {
-		return reason(ctx, err)
-	}
-	return nil
+	limit := timeout(time.Since(due))
+	return ns.doors.Load().pass(ctx, n.endpoint, min(limit, overdueAfter), func() error {
+		ctx, cancel := context.WithTimeoutCause(ctx, limit, errSilent)
+		defer cancel()
+		if err := connect(ctx, makeWay); err != nil {
+			return reason(ctx, err)
+		}
+		return nil
+	})
 }
 
 func (ns *nodes) close() {

@@ -47,6 +47,11 @@ type router struct {
 	// noSpareUntil leaves the nodes' handshakes to the clients that have no connection at all.
 	noSpareUntil time.Time
 	suspicion    suspicion
+	// putOff is how often the next connection has yielded to a backlog.
+	putOff int
+	// usualWait is that of the last active connection.
+	usualWait               time.Duration
+	activeHomes, spareHomes homes
 	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's, which a pending swap's sequencer stands in for.
 	sequencer, standby string
 
@@ -170,8 +175,9 @@ func (r *router) heard(c *conn, routing *api.Routing) {
 	case r.spare != nil && r.nodes.isGone(r.spare.node):
 		r.loseSpare(errLost)
 	case routing.UseSpare && r.spare != nil && r.state == settled && !r.heavy:
-		r.spare.invited = true
-		r.spare.watch.ask()
+		r.invite()
+	case r.spare != nil && r.state == settled && r.timer == nil && r.candidate == nil: // A node may have come back.
+		r.settle()
 	case r.spare == nil && r.state == settled && r.sparePause > forgiveAfter: // A node may have come back.
 		r.sparePause = 0
 		r.settle()
@@ -264,7 +270,9 @@ func (r *router) enter(state routerState, timeout time.Duration) {
 func (r *router) timeOut() {
 	switch r.state {
 	case settled:
-		r.improve()
+		if !r.yields() {
+			r.improve()
+		}
 	case asking:
 		r.nodes.blame(r.spare.node, errSilent)
 		r.search()
@@ -307,7 +315,7 @@ func (r *router) settle() {
 		r.drop(&r.spare)
 	}
 	if r.spare != nil {
-		r.enter(settled, never)
+		r.enter(settled, r.untilGoingBack())
 		return
 	}
 	r.sparePause = min(max(2*r.sparePause, linger), maxSparePause)
@@ -324,6 +332,8 @@ func (r *router) improve() {
 		to = r.nodes.spareFor(r.active)
 	}
 	switch {
+	case to == nil && r.spare != nil:
+		r.goBack()
 	case to == nil:
 		r.settle()
 	case r.spare != nil && r.spare.node == to:
@@ -350,10 +360,12 @@ func (r *router) move(why error) {
 	closeAfter := linger
 	if why != errMoving {
 		r.nodes.blame(r.active.node, why)
+		r.activeHomes.note(r.active.node)
 		closeAfter += r.randomSpread()
 	}
 	r.active.leave(why, closeAfter)
-	r.active, r.spare, r.sparePause = r.spare, nil, 0
+	r.activate(r.spare)
+	r.spare = nil
 	r.drop(&r.candidate)
 	switch {
 	case r.active == nil:
@@ -363,6 +375,12 @@ func (r *router) move(why error) {
 	default:
 		r.settle()
 	}
+}
+
+// invite asks the spare whether it would take the client, which then moves if it is idle.
+func (r *router) invite() {
+	r.spare.invited = true
+	r.spare.watch.ask()
 }
 
 // doesBetter reports whether a node that has given this response is worth moving to. If a majority is lost,
@@ -431,6 +449,7 @@ func (r *router) watchFailed(c *conn, why error) {
 
 func (r *router) loseSpare(why error) {
 	r.nodes.blame(r.spare.node, why)
+	r.spareHomes.note(r.spare.node)
 	r.spare.leave(why, linger+r.randomSpread())
 	r.spare = nil
 	switch r.state {

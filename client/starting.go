@@ -14,7 +14,8 @@ import (
 
 // awaitStart waits until the active node says that it is in touch, but no longer than a call would wait for a node that does nothing.
 func (c *conn) awaitStart(ctx context.Context, retry *retrier) {
-	if !c.mayBeStarting() {
+	started := c.starting()
+	if started == nil {
 		return
 	}
 	patience := stall
@@ -25,12 +26,17 @@ func (c *conn) awaitStart(ctx context.Context, retry *retrier) {
 	}
 	c.awaited.Add(1)
 	defer c.awaited.Add(-1)
-	// A busy node answers late, so the writer looks for the answer more often than it asks.
-	began, askAt := time.Now(), jitter(api.Keepalive)
-	for time.Since(began) < patience && c.mayBeStarting() && sleep(ctx, linger) {
-		if waited := time.Since(began); waited >= askAt {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for ; started != nil; started = c.starting() {
+		select {
+		case <-time.After(jitter(api.Keepalive)):
 			c.watch.ask()
-			askAt = waited + jitter(api.Keepalive)
+		case <-started:
+		case <-c.wanted.Done():
+			return
+		case <-ctx.Done():
+			return
 		}
 	}
 }
@@ -45,9 +51,12 @@ func (r *router) blackout() time.Duration {
 	return time.Since(r.outage.began)
 }
 
-// mayBeStarting reports whether the node has last said that it is out of touch, and can be asked again.
-func (c *conn) mayBeStarting() bool {
+// starting returns nil unless the node has last said that it is out of touch, and can be asked again. The channel is closed when it says otherwise.
+func (c *conn) starting() <-chan struct{} {
 	c.router.mu.Lock()
 	defer c.router.mu.Unlock()
-	return c == c.router.active && c.outOfTouch && !c.watch.closed.Load()
+	if c != c.router.active || c.outOfTouch == nil || c.watch.closed.Load() {
+		return nil
+	}
+	return c.outOfTouch
 }

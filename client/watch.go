@@ -19,7 +19,7 @@ import (
 // says which node has answered. On a spare it then stays open, for the word that the active node is lost.
 type watch struct {
 	stream grpc.ClientStream
-	node   string // the name of the one that is watched
+	node   atomic.Pointer[string] // the name of the one that is watched
 
 	sending sync.Mutex
 	closed  atomic.Bool // for sending
@@ -45,7 +45,8 @@ func (c *conn) greet(ctx context.Context, watched string) (*api.WatchNodeRespons
 		defer c.greetingDial.Unlock()
 		return nil, err
 	}
-	c.watch = &watch{stream: stream, node: watched}
+	c.watch = &watch{stream: stream}
+	c.watch.node.Store(&watched)
 	c.name, c.sameZone = response.Node, response.SameZone
 	c.nodes.introduce(c.node, response)
 	return response, nil
@@ -74,7 +75,13 @@ func (w *watch) listen(hear func(*api.WatchNodeResponse)) error {
 
 // noteTouch takes note of a response to the connection's watch, which may be nil. The router's lock is held.
 func (c *conn) noteTouch(response *api.WatchNodeResponse) {
-	c.outOfTouch = response != nil && !response.InTouch
+	switch out := response != nil && !response.InTouch; {
+	case out && c.outOfTouch == nil:
+		c.outOfTouch = make(chan struct{})
+	case !out && c.outOfTouch != nil:
+		close(c.outOfTouch)
+		c.outOfTouch = nil
+	}
 }
 
 // ask has the node respond again. It does not block.
@@ -83,9 +90,15 @@ func (w *watch) ask() {
 		w.sending.Lock()
 		defer w.sending.Unlock()
 		if !w.closed.Load() {
-			_ = w.stream.SendMsg(&api.WatchNodeRequest{Node: w.node}) // listen says what went wrong.
+			_ = w.stream.SendMsg(&api.WatchNodeRequest{Node: *w.node.Load()}) // listen says what went wrong.
 		}
 	}()
+}
+
+// turnTo has the watch be of another node from now on. It does not block.
+func (w *watch) turnTo(node string) {
+	w.node.Store(&node)
+	w.ask()
 }
 
 // end frees the watch's connection for the next call, without a word to the node. It does nothing to a nil watch.
