@@ -894,3 +894,5 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [An import that has met a stop says "the log is stopped" for good](bugs/import-stays-stopped.md) | A model testing the clients, a wrong message | Fixed |
 | [A sequencer that gets pings but no appends keeps its log](bugs/sequencer-gets-no-appends.md) | A model testing faults of the field, a stall | Fixed |
 | [`log delete` loses its race with the sequencer again and again](bugs/deletion-loses-its-race.md) | A model recording requests under faults, a stall | Fixed |
+| [A crowded node keeps fewer settled answers than the manual promises](bugs/crowded-node-sheds-answers.md) | Made by a fix, a refusal | **Open** |
+| [After 500,000 producers, a topic fences a principal's new ones for good](bugs/kafka-too-many-producers.md) | Made by a fix, a stall | **Open** |

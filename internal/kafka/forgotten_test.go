@@ -18,6 +18,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/client"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 )
 
 // dated is a producer's batch of one record.
@@ -218,9 +219,22 @@ func TestAVeryLateFirstBatchLandsOnceAtAnotherGateway(t *testing.T) {
 	requireCode(t, nil, c.answer("copied", dated(c.newProducer(), 0, 0, time.Now(), "b")).ErrorCode)
 }
 
-// The cluster is given the answers of a log that has had a million names, which package dedup tests.
 func TestAFirstBatchIsRefusedWhereTheLogHasGivenUpItsFingerprints(t *testing.T) {
 	t.Parallel()
+	require.ErrorIs(t, placeWithoutFingerprints(t), errTooManyProducers)
+}
+
+func TestANewProducerIsServedWhereTheLogHasGivenUpItsFingerprints(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "kafka-too-many-producers", "too many of this principal's producers") {
+		return
+	}
+	require.NoError(t, placeWithoutFingerprints(t))
+}
+
+// placeWithoutFingerprints judges a new producer's first batch, by the answers of a log that has
+// had a million names. Package dedup tests those answers.
+func placeWithoutFingerprints(t *testing.T) error {
 	r := startRig(t, Config{})
 	r.create(t, "crowded")
 	overflow := func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
@@ -233,5 +247,5 @@ func TestAFirstBatchIsRefusedWhereTheLogHasGivenUpItsFingerprints(t *testing.T) 
 	defer crowded.Close()
 	n := must(numberingOf(bounded(t), crowded, "crowded", r.call(t, 0).newProducer()))(t)
 	_, _, err := n.place(bounded(t), batch{producer: n.producer}, anchor{}, true)
-	require.ErrorIs(t, err, errTooManyProducers)
+	return err
 }

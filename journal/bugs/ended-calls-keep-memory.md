@@ -8,7 +8,7 @@ Found by the suite, an overrun of memory. **Fixed.**
   gRPC 1.85 also never stopped the timer of a call that a tap handle refuses. Those kept that share low, and were a leak of their own, until a deadline that the caller chose.
   Heap profiles first suggested this. To confirm it, a bare server beside 3,000 running timers was sent 200 MB in 100 calls that it did not read. After the connection had closed, and two collections, 205 MB were live in each of ten runs. With the fix, 3 MB were.
 - **Fix.** gRPC 1.86 ends a call that is refused. And gRPC is given [timers that let go of their functions as they stop](../../internal/serve/overload/deadlines.go).
-- **Cost.** Three small allocations for each gRPC call with a deadline. The timers go in through `go:linkname`, to a variable that gRPC has for its tests. If an upgrade removes that, every test of a node panics and says so.
+- **Cost.** Three small allocations for each gRPC call with a deadline. The timers go in through `go:linkname`, to a variable that gRPC has for its tests. With a gRPC that lacks it, a node runs without this fix, and the test fails.
 - **A wrong guess.** That the closed connection's reader [was waiting for the guard](closed-reader-waits-for-guard.md). That was a bug too, and the failure outlived its fix.
 - **Rejected.** To empty a stream's buffer as it ends: gRPC reads nothing once the call's context is done. To refuse calls in an interceptor: a stranger's request would be read first.
 - **Tests.** `deadlines_test.go`, in `internal/serve/overload`. Its first form waited for the runtime to keep a timer, and passed without the fix, since any timer that is reset purges the stopped ones. It now keeps them itself.

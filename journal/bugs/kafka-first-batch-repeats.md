@@ -16,7 +16,7 @@ Found by reading, a wrong answer. **Fixed.**
   To serve a log whose fingerprints have overflowed, an ID could carry its time of issue. That rests on clocks again, and takes the bits that keep two producers apart.
 - **Cost.** Two more round trips as a producer starts, one of them to the metadata store. If that store is silent, the start waits 10 s, and the producer cannot write to logs that keep no fingerprints.
   On such a log, a producer that has not yet written there is fenced if any log that it may see has since had a loss, or been made or deleted as a copy. A forgotten producer is fenced if its gateway has changed.
-  **After 500,000 producers of one principal, a log refuses that principal's new idempotent producers for good**, where Kafka serves them and risks the repeat. [The manual](../../docs/kafka.md#retries) gives the ways out.
+  **After 500,000 producers of one principal, a log refuses that principal's new idempotent producers for good**, where Kafka serves them and risks the repeat. That is [a bug of its own](kafka-too-many-producers.md).
   From cluster version 5, a log that has had a lapse and has named writers puts a tick in every batch, and its checkpoint may have fingerprints after the mark of the lapse.
   An ID has 43 random bits, so two of 100,000 producers on a topic share one with a chance of one in 1,800, and then get errors. A gateway keeps up to about 20 MB of numbers.
 - **Tests.** `forgotten_test.go`, in `internal/kafka`. `TestATableKeepsFingerprintsAgainAfterALapse`, in `internal/log/dedup`.

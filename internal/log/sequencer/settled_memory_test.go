@@ -10,6 +10,7 @@ import (
 
 	"github.com/switchyard-log/switchyard/api"
 	"github.com/switchyard-log/switchyard/internal/cluster/health"
+	"github.com/switchyard-log/switchyard/internal/harness/knownbug"
 	"github.com/switchyard-log/switchyard/internal/log/dedup"
 	"github.com/switchyard-log/switchyard/internal/log/virtuallog"
 	"github.com/switchyard-log/switchyard/internal/storage/batch"
@@ -41,4 +42,15 @@ func TestSettledAnswersStayWithinTheNodesMemoryForTables(t *testing.T) {
 	}
 	require.Less(t, live()-before, 2*h.TableBytes, "the table has outgrown the node's share")
 	runtime.KeepAlive(l)
+}
+
+// A table sheds by halves, so it keeps the promised 500,000 only if it has room for twice as many.
+func TestALogOnACrowdedNodeKeepsThePromisedAnswers(t *testing.T) {
+	if knownbug.Open(t, "crowded-node-sheds-answers", "the log must shed answers that it has promised") {
+		return
+	}
+	h := &Host{peers: new(health.Table), TableBytes: 128 << 20}
+	h.tables.sequenced = tableSize{logs: 28, settled: 2 << 20}
+	_, room := h.ceiling("log", new(dedupState), time.Now())
+	require.GreaterOrEqual(t, room.Settled, 1_000_000, "the log must shed answers that it has promised")
 }

@@ -20,7 +20,7 @@ var grpcAfterFunc func(time.Duration, func()) stopper
 
 func init() {
 	if grpcAfterFunc == nil {
-		panic("gRPC no longer has TimeAfterFunc: remove grpcAfterFunc if the tests of package overload pass without it")
+		return // A program may embed a node with a later gRPC. This package's tests fail with such a one.
 	}
 	grpcAfterFunc = func(d time.Duration, f func()) stopper {
 		t := new(releasingTimer)
