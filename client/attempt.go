@@ -112,7 +112,7 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 	}
 	r.candidate = nil
 	if r.state == connecting {
-		r.activate(c)
+		r.active, r.sparePause = c, 0
 		r.noSpareUntil = time.Now().Add(r.spareDelay(first))
 		r.wake(nil)
 		r.learn(first)

@@ -47,10 +47,7 @@ type router struct {
 	// noSpareUntil leaves the nodes' handshakes to the clients that have no connection at all.
 	noSpareUntil time.Time
 	suspicion    suspicion
-	// putOff is how often the next connection has yielded to a backlog.
-	putOff int
-	// usualWait is that of the last active connection.
-	usualWait               time.Duration
+	// These are the nodes to go back to.
 	activeHomes, spareHomes homes
 	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's, which a pending swap's sequencer stands in for.
 	sequencer, standby string
@@ -270,9 +267,7 @@ func (r *router) enter(state routerState, timeout time.Duration) {
 func (r *router) timeOut() {
 	switch r.state {
 	case settled:
-		if !r.yields() {
-			r.improve()
-		}
+		r.improve()
 	case asking:
 		r.nodes.blame(r.spare.node, errSilent)
 		r.search()
@@ -364,8 +359,7 @@ func (r *router) move(why error) {
 		closeAfter += r.randomSpread()
 	}
 	r.active.leave(why, closeAfter)
-	r.activate(r.spare)
-	r.spare = nil
+	r.active, r.spare, r.sparePause = r.spare, nil, 0
 	r.drop(&r.candidate)
 	switch {
 	case r.active == nil:
