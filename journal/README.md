@@ -123,6 +123,7 @@ A figure is of the build that it names, and [the manual](../docs/performance.md)
 | [A busy loop](busy-loop.md) | A busy sequencer took its own delays for a late replica and a full link. Encoding away from the loop gained nothing |
 | [The sequencer's share of an append](sequencer-loop.md) | One lookup for a writer, submissions in columns that are unpacked before the loop, and writes after it |
 | [What follows a kill under 60,000 clients](after-a-kill.md) | Readers no longer yield to a failover's backlog, and a writer probes its node before it dials |
+| [Going back to a node that has restarted](going-back.md) | Each fault overfilled the other nodes. Making the spares' handshakes yield gained nothing |
 | [A second fault, while clients have no spare](early-spares.md) | A client whose answer is overdue makes its spare early. The first version fed on itself |
 | [Resuming a TLS session at any node](session-tickets.md) | Nodes lend each other their ticket keys. A handshake costs a quarter less |
 | [Cores of their own, in the benchmarks](own-cores.md) | Waiting for each other's cores is up to a quarter of the headline's latency |
@@ -509,6 +510,8 @@ Those that are open or only partly fixed are [the known issues](../docs/known-is
 | [A successor that is stuck says for ever that it is working, and nobody takes over](bugs/stuck-successor.md) | Found later, a hang | Fixed |
 | [After a port was closed to one side, nodes stayed cut off for as long again](bugs/reopened-port.md) | CORE4, a broken promise | Fixed |
 | [Busy writers that could not reach the sequencer held up every other call of their client](bugs/busy-writers-dial.md) | CLT2, a hang | Fixed |
+| [After a loss of power, the clients of one process redialled until none got through](bugs/crowd-redials.md) | Found later, an outage | Fixed |
+| [Clients never returned to a restarted node, so each fault overfilled the others](bugs/restarted-nodes-stay-empty.md) | Found later, a slowdown | Fixed |
 | [On a slow link, a large append was never acknowledged and a read never ended](bugs/slow-link.md) | CLT3, a hang | Fixed |
 | [Repair takes the last free space, and every log stops until an operator trims](bugs/repair-takes-last-space.md) | REC5, a broken promise | Fixed |
 | [With no space at all, tail checks and reads stop at the next handover](bugs/no-space-stops-reads.md) | REC6, a hang | **Partly fixed** |

@@ -28,4 +28,5 @@ Without TLS, 8,000 such clients were served within 8 s of a kill of all nodes.
 - **Cost.** After a storm a client has no spare for up to four times as long as the node's queue takes, or a minute. A second fault then costs it 1.5 s.
 - **Tests.** `pace_test.go` in `internal/transport/certs`, and `TestAClientMakesNoSpareWhileOthersWaitForTheirHandshakes` in `client`, which has a namesake in Python. The reset and Rust's wait have none.
 - **Later**, the Go client's spares proved to make [a storm of their own](waiting.md#when-every-node-is-killed), which is mended.
+- **Later still**, [the clients of one process proved to waste each other's handshakes](bugs/crowd-redials.md), which is mended in Go.
 - **What is left.** A connection still costs the nodes 1 to 2 ms of a core, so enough clients on few enough cores wait over 10 s. The first table's loads have not been run again.

@@ -57,7 +57,7 @@ var (
 	leader          = placed(true, leading(true))
 	follower        = placed(false, leading(false))
 	leadingFollower = placed(false, leading(true))
-	// Clients that have left a node do not return, so only one that has never failed has its share of them.
+	// Clients take some time to go back to a node, so one that has never failed is sure to have its share of them.
 	freshSequencer = placed(true, fresh)
 	freshFollower  = placed(false, fresh)
 	// This one takes the nodes in turn, so that the victim always has clients.
