@@ -65,6 +65,8 @@ type options struct {
 
 // WithDialer makes every connection with dial, which is given the endpoint unresolved, and half a second at first.
 // The client's own dialer copes with slow lookups and with names that have several addresses, and uses no proxy.
+//
+// A process's clients take turns to connect to an endpoint, so dialers that return sockets should agree on what it means.
 func WithDialer(dial func(ctx context.Context, endpoint string) (net.Conn, error)) Option {
 	return func(o *options) { o.dial = dial }
 }

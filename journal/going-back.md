@@ -48,7 +48,7 @@ A client put its turn off for a third of the spread, up to four times, while its
 | And yielding, with a margin of 50 ms | 642, 509, 489 | 1,057, 434, 376 |
 | With a margin of 5 ms, at 78% of the size on another machine | 576, 562, 495 | 450, 555, 728 |
 
-With 5 ms the dials fell from 2,600 a second to 650, **and the p50 stayed at 40**. It fell to 10 only nine seconds after the kill, with 1,500 dials a second still going on. With 50 ms the turns that had been put off came back together, at up to 4,000 a second.
+With 5 ms the dials fell from about 2,000 a second to 650, **and the p50 stayed at 40**. It fell to 10 only nine seconds after the kill, with 1,500 dials a second still going on. With 50 ms the turns that had been put off came back together, at up to 4,000 a second.
 Either way clients were without a spare for longer. My guess had come from runs in which other programs took some of the load's cores. There the load was late, and not the nodes.
 
 ## What a handshake costs

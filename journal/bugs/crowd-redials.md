@@ -3,7 +3,7 @@
 Found by a model that measured the headline, an outage. **Fixed.** Nothing was lost.
 
 - **How it showed.** All nodes were killed and started under 60,000 TLS clients. On separate machines, one machine's clients waited 72 s with its kernel saturated. On one machine, `power-cut` had 68,000 dials in the first second, and 10,000 to 25,000 in each of the next twelve.
-- **Cause.** Each client paced only itself. The 6,000 of a process began their handshakes together and shared its cores, so most timed out with their keys made, and began again. A writer that waited for its node to start also looked ten times a second.
+- **Cause.** Each client paced only itself. The 6,000 of a process began their handshakes together and shared its cores, so that they timed out with their keys made, and began again. A third of those cores went on TLS. The timeouts were inferred, and not counted. A writer that waited for its node to start also looked ten times a second.
 - **Fix.** [The Go clients of a process share a door for each endpoint](../../client/door.go). At most 32 attempts are under way there. The others wait for as long as those succeed, and their timeouts begin when they are let in.
   After 32 quick refusals, the endpoint is dialled twenty times a second, and the other attempts fail with that answer. A writer is woken when its node has started.
 
