@@ -34,6 +34,9 @@ It stays if a read or a single call is waiting, if the nodes have only a few hun
 
 The 1,549 came with a handover that nobody had asked for, and was not traced. These runs are too few to show a gain in latency: only the files do.
 
+In runs of ten kills, `94f429be` reached 18,200 files, and its last two kills took 2.1 to 4.1 s. A build with going back, yielding and other work stayed under 15,100, and its last two took 0.3 to 0.6 s.
+But each of its three runs had a handover that nobody had asked for, and one had appends wait 16 s. The handshakes and collections of a restarted node may have a part in that.
+
 **Cost.** A fault takes about 26,000 handshakes and not 13,000, over 20 s and not 7. A node that fails twice, over a minute apart, costs its clients a second failover.
 
 ## Yielding, which failed
