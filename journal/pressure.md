@@ -105,6 +105,8 @@ That was the commit "headroom: repair keeps a third of its rate on a disk that a
 Syncs that wait a steady 11 ms never reach that average, and left repair a thirteenth of its rate for good. A full link left it an eighth.
 **So the slowdown is at most 2 again**, by the new measure. The figures below are from before that.
 
+A later build was run once at peak with `-scale 0.45`, on a disk that took 900 MB/s. Repair took 18 s, the p99 was 15 ms and the worst append 27. So the waits of about 9 s that had been seen did not come back, but no slower disk was tried.
+
 That third design has not been timed at peak. At half of peak the disk has room, and both it and the first are harmless, so **its own gain is not shown**. These ran by turns on 32 cores.
 
 | At 75,000 a second | Calm p99, ms | The p99 meanwhile | |
