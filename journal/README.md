@@ -30,7 +30,7 @@ A figure is of the build that it names, and [the manual](../docs/performance.md)
 
 **Speed**
 
-- **With 60,000 clients, [the targets for latency and CPU are missed](../docs/performance.md).** [The stages of an append](runs/where-the-time-goes-on-one-machine.md) show where the time goes, on a machine that this load nearly fills.
+- **With 60,000 clients, [the targets for latency and CPU are missed](../docs/performance.md).** [The stages of an append](runs/thirty-kills.md#where-the-time-goes) show where the time goes, on a machine that this load nearly fills.
 - **[Separate machines have not carried the peak](runs/where-the-time-goes.md)**, and neither did bare programs on them. Twelve readers fell behind there at half of it.
 - At peak [a failover misses its target](failure-detection.md#the-release) by some milliseconds, even with few clients. With many, [a second fault](early-spares.md) and [a storm of reconnections](reconnection-storms.md) cost seconds.
 - Repair and balancing [more than doubled the appends' p99](runs/two-terabytes.md), and [what now holds them back](pressure.md) has not been measured at peak.
@@ -126,6 +126,7 @@ A figure is of the build that it names, and [the manual](../docs/performance.md)
 | [Going back to a node that has restarted](going-back.md) | Each fault overfilled the other nodes. Making the spares' handshakes yield gained nothing |
 | [A second fault, while clients have no spare](early-spares.md) | A client whose answer is overdue makes its spare early. The first version fed on itself |
 | [Resuming a TLS session at any node](session-tickets.md) | Nodes lend each other their ticket keys. A handshake costs a quarter less |
+| [Why a kill at peak costs several times its pause](kills-at-peak.md) | Three rules of our own added to it. The rest is a shortage of processors, which no scheduling mends |
 | [Cores of their own, in the benchmarks](own-cores.md) | Waiting for each other's cores is up to a quarter of the headline's latency |
 | [Measuring stages](measuring-stages.md) | Marks in sampled entries, run queues and a lean load say where an append waits |
 | [Many connections](many-connections.md) | What is harmless for twelve clients and ruins 60,000 |
@@ -256,6 +257,7 @@ A figure is of the build that it names, and [the manual](../docs/performance.md)
 | [The headline after the losses were ended](runs/headline-after-the-losses.md) | Whether those fixes slowed 60,000 TLS clients |
 | [The rebuilt data path on separate machines](runs/peak-on-separate-machines.md) | 60,000 TLS clients beside twelve writers and a bare relay, and real losses of power |
 | [Where the time goes, on one machine](runs/where-the-time-goes-on-one-machine.md) | The headline's stages, before and after the changes to relaying, pollers and kills |
+| [Thirty kills at peak](runs/thirty-kills.md) | Each kill by turns with `94f429be`, the stages, and the slowest seconds |
 | [Where the time goes, on separate machines](runs/where-the-time-goes.md) | 60,000 TLS clients and twelve readers on 22 machines: each stage, each fault, and the limits |
 | [The headline, many logs, copies and clients](runs/quiet-machine.md) | Every run of `eb374785` on a machine that ran nothing else |
 | [What the witnessed rule costs](runs/cost-of-witnessed.md) | Every run of the new default beside 0.2.0, and the figures that 0.2.0 published |

@@ -2,7 +2,7 @@
 
 - **Question.** A writer that has had no answer for 2 s [asks whether the log knows it](bugs/expired-after-loss.md) before it sends. The question went to the sequencer, so 3.4% of the headline's appends waited in every queue twice, and set the p99. How can they wait once?
 - **Answer.** [A busy gateway answers by itself](../internal/log/gateway/question.go), as soon as another writer's recent append gets its position.
-- **Status.** It stands. **Its gain at full size has not been measured.** With 6,000 clients, three nodes and data in memory, where a commit takes next to no time, it gained nothing: the p99 was 4.4, 4.3 and 5.7 ms with it, and 4.4, 4.3 and 5.5 without.
+- **Status.** It stands. **Its gain at full size has not been measured**, and [a question that meets a pause still costs up to 60 ms](kills-at-peak.md#the-least-that-a-pause-can-cost). With 6,000 clients, three nodes and data in memory, where a commit takes next to no time, it gained nothing: the p99 was 4.4, 4.3 and 5.7 ms with it, and 4.4, 4.3 and 5.5 without.
 
 ## What the question promises
 

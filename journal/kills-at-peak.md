@@ -1,9 +1,9 @@
 # Why a kill at peak costs several times its pause
 
-- **Question.** Under 60,000 clients a killed sequencer pauses the log for about 130 ms, and the worst append takes 400 ms to several seconds. Where does the rest go, and what of it can be removed?
+- **Question.** Under 60,000 clients a killed sequencer pauses the log for about 100 ms, and the worst append takes 400 ms to several seconds. Where does the rest go, and what of it can be removed?
 - **Answer.** Three causes were our own rules, and are gone. The rest is a shortage of processors: a node has about a quarter of its time to spare, and a failover, a restart and a garbage collection each need more than that.
 - **Status.** It stands. **The targets of 200 ms for the median kill and 500 for the worst are missed.** [The runs](runs/thirty-kills.md) have the figures.
-- **Commits.** "client: let a quiet writer send each append without waiting for earlier ones", "health: soon forget the delays that a recovery has caused" and "sequencer: keep the window open when a lost replica is replaced". [A patch](runs/kills-at-peak.patch) has the switches and counters of the trials.
+- **Commits.** "client: let a quiet writer send each append without waiting for earlier ones", "health: soon forget the delays that a recovery has caused" and "sequencer: keep the window open when a lost replica is replaced". "journal: keep the trials of kills at peak" has the counters and most of the switches, as a patch that the next commit removes.
 
 Unless stated, the trials had 26 cores of a machine whose host was busy at times: seven nodes on their own cores, 46,800 TLS clients, 117,000 appends a second and nine readers.
 That loads a calm node as the full size does. After a kill it is harsher, since a seventh of the nodes is gone and only two or three serve readers. Times are in ms.
@@ -46,6 +46,8 @@ So the next kill, 18 s later, had its votes after 212 to 376 ms, where the first
 | **Within 15 s of a loss or a return, what exceeds 25 ms halves every 2 s** | Chosen. Nothing changes at other times |
 
 A hiccup does not count as a return, or nodes that all have them would never earn longer timeouts. In the detector's test, a loss ten seconds after a recovery is noticed within 86 ms, and was after 486.
+**On a quiet host at full size its gain is within the noise**, since the aftermath is milder there. And [one kill in 60](runs/thirty-kills.md#by-turns) was followed by a false verdict on the sequencer, which the long memory might have prevented.
+We kept it because it leaves no node with a shorter timeout than calm would have earned it.
 
 ## The second handover began with a small window
 
@@ -73,9 +75,9 @@ To have the loop fire its timers in each round made the heartbeats' ticks punctu
 
 ## Wrong guesses
 
-- **That the calm p99 needed work.** On a quiet host, with two whole cores for each node, it was 18 to 24 ms before any change. The earlier 37 to 46 were with 1.75 cores.
-- **That relaying sets in under a backlog.** Nearly every batch went directly to every copy.
-- **That the handshakes of new spares are the second peak.** It is as high with a third of them. [Putting them off](going-back.md) gained nothing.
+- **That two whole cores for each node would meet the calm target.** On a quiet host it is 18 to 24 ms between garbage collections. But some node collects every seven seconds, and over ten seconds it was 25 to 48.
+- **That relaying sets in under a failover's backlog.** Nearly every batch went directly to every copy. It did set in once while the disk was slow.
+- **That putting off the new spares would end the second peak.** [It gained nothing](going-back.md), though two of the three slowest seconds that were traced had the load processes busy with handshakes.
 - **That the benchmark was harmless.** Its dealer of cores asked the metadata store for the chain 50 times a second. And it left a new sequencer on two cores until the store had recorded the handover.
 
 ## What stands in the way
