@@ -15,4 +15,6 @@ Found by a model attacking the search for late entries, a wrong answer and a los
 - **Removed.** The guess that followed links backwards. Two exact cases stay, for manifests that an earlier release wrote.
 - **Rejected.** Putting the range into the link's own record. A stand-in has no ID to file it under, and an earlier build would misread a record without one.
 - **Tests.** `internal/control/repair/final_test.go`. Its seeded stories take a scattered log through two restores, and want `LOST` at exactly the positions that were given up. Two of the first twelve failed before the fix, and 80 pass with it.
+- **On real processes.** The run that showed the bug passes: 18 logs on ten nodes, with random placements. So does one with an own etcd.
+  A third, with two restores, undid no loss. Its checker wanted two entries readable that had to wait, since the segment after them was missing, and they returned later. That segment was not in its model, probably because it had no entries.
 - **Cost.** About 100 bytes in each manifest for each gap that is not yet trimmed. Earlier releases ignore the field.

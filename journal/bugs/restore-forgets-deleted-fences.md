@@ -10,6 +10,6 @@ Found by a model reading the code, a wrong answer. **Fixed.**
 - **Rejected.**
   - Restoring the tombstones. A restore rebuilds no log whose name has one, so a later log of that name would be lost.
   - One generation for the whole cluster. After a restore, even a name that was never used would refuse generation 0.
-- **Test.** `TestADeletedLogsFenceOutlastsRestores`, in `internal/control/repair`.
+- **Test.** `TestADeletedLogsFenceOutlastsRestores`, in `internal/control/repair`. On real processes the old leader's batch landed before the fix, and is refused after it, with or without a backup.
 - **Cost.** 32 bytes in each manifest and backup for each name whose deleted log had a fence, or an end that could not be read. That is 32 MB at the limit of a million names, and a node writes its manifest at each deletion.
   Earlier releases ignore the field and the keys, so a node that goes back drops the table from its manifest until it is upgraded again.
