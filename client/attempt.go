@@ -112,7 +112,7 @@ func (r *router) attempted(c *conn, first *api.WatchNodeResponse, err error) {
 	}
 	r.candidate = nil
 	if r.state == connecting {
-		r.active, r.sparePause = c, 0
+		r.activate(c)
 		r.noSpareUntil = time.Now().Add(r.spareDelay(first))
 		r.wake(nil)
 		r.learn(first)

@@ -68,6 +68,9 @@ type conn struct {
 	silentFrom, silentTo time.Time
 	outage               outage
 	turn                 turn
+	// usual is about how long an answer takes, and lateUntil is set if the last took much longer.
+	usual     time.Duration
+	lateUntil time.Time
 }
 
 // connect returns a new conn, which must be closed. It does not wait for the network.

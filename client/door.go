@@ -111,6 +111,21 @@ func (d *door) admit() {
 	}
 }
 
+// crowded reports whether any attempt is waiting behind others that succeed.
+func (ds *doors) crowded() bool {
+	if ds == nil {
+		return false
+	}
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	for _, d := range ds.of {
+		if d.waiting.Len() > 0 && time.Since(d.answered) < connectTimeout {
+			return true
+		}
+	}
+	return false
+}
+
 // knock calls dial, unless the endpoint has just refused many connections.
 func (ds *doors) knock(endpoint string, dial func() error) error {
 	if ds == nil {

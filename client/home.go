@@ -102,7 +102,7 @@ func (r *router) wentBack(c *conn) {
 		r.spareHomes.note(r.active.node)
 	}
 	r.active.leave(errMoving, silence)
-	r.active, r.sparePause = c, 0
+	r.activate(c)
 	r.spare.watch.turnTo(c.name)
 }
 

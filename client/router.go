@@ -47,7 +47,10 @@ type router struct {
 	// noSpareUntil leaves the nodes' handshakes to the clients that have no connection at all.
 	noSpareUntil time.Time
 	suspicion    suspicion
-	// These are the nodes to go back to.
+	// putOff is how often the next connection has yielded to a backlog.
+	putOff int
+	// usualWait is that of the last active connection.
+	usualWait               time.Duration
 	activeHomes, spareHomes homes
 	// A heavy writer's router prefers the sequencer's endpoint, and keeps its spare at the standby's, which a pending swap's sequencer stands in for.
 	sequencer, standby string
@@ -267,7 +270,9 @@ func (r *router) enter(state routerState, timeout time.Duration) {
 func (r *router) timeOut() {
 	switch r.state {
 	case settled:
-		r.improve()
+		if !r.yields() {
+			r.improve()
+		}
 	case asking:
 		r.nodes.blame(r.spare.node, errSilent)
 		r.search()
@@ -359,7 +364,8 @@ func (r *router) move(why error) {
 		closeAfter += r.randomSpread()
 	}
 	r.active.leave(why, closeAfter)
-	r.active, r.spare, r.sparePause = r.spare, nil, 0
+	r.activate(r.spare)
+	r.spare = nil
 	r.drop(&r.candidate)
 	switch {
 	case r.active == nil:

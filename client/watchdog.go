@@ -117,6 +117,7 @@ func (d *watchdog) answered() {
 	d.conn.mu.Lock()
 	defer d.conn.mu.Unlock()
 	if d.running {
+		d.conn.noteWait(d.began)
 		d.conn.turn.answered(d.began, d.probed)
 	}
 	d.running = false

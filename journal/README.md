@@ -123,7 +123,7 @@ A figure is of the build that it names, and [the manual](../docs/performance.md)
 | [A busy loop](busy-loop.md) | A busy sequencer took its own delays for a late replica and a full link. Encoding away from the loop gained nothing |
 | [The sequencer's share of an append](sequencer-loop.md) | One lookup for a writer, submissions in columns that are unpacked before the loop, and writes after it |
 | [What follows a kill under 60,000 clients](after-a-kill.md) | Readers no longer yield to a failover's backlog, and a writer probes its node before it dials |
-| [Going back to a node that has restarted](going-back.md) | Each fault overfilled the other nodes. Making the spares' handshakes yield gained nothing |
+| [Going back to a node that has restarted](going-back.md) | Each fault overfilled the other nodes. Making the spares' handshakes yield helped only after a loss of power |
 | [A second fault, while clients have no spare](early-spares.md) | A client whose answer is overdue makes its spare early. The first version fed on itself |
 | [Resuming a TLS session at any node](session-tickets.md) | Nodes lend each other their ticket keys. A handshake costs a quarter less |
 | [Why a kill at peak costs several times its pause](kills-at-peak.md) | Three rules of our own added to it. The rest is a shortage of processors, which no scheduling mends |

@@ -1,9 +1,9 @@
 # Going back to a node that has restarted
 
 - **Question.** A kill under 60,000 clients is followed by seconds of slow appends, and each later kill is worse. Do the new spares' handshakes cause that, and does it matter that clients never return to a node?
-- **Answer.** On a quiet machine the handshakes are a small part, and making them yield gained nothing. The imbalance matters, so the clients of a large fleet now go back.
-- **Status.** Going back stands, in the Go client alone. The targets of 200 ms for the median kill and 500 for the worst are **missed** by these changes.
-- **Commits.** `7ffcad53` has both, and the next commit in `client` removes the yielding.
+- **Answer.** On a quiet machine the handshakes are a small part, and making them yield gained nothing in a kill, though it did after a loss of power. The imbalance matters, so the clients of a large fleet now go back.
+- **Status.** Both stand, in the Go client alone. The targets of 200 ms for the median kill and 500 for the worst are **missed** by these changes.
+- **Commits.** `7ffcad53` has both. The yielding was removed, and then put back for the sake of `power-cut`.
 
 Unless it says otherwise, a figure is of 60,000 TLS clients and nine nodes on a quiet 32-core machine with `-own-cores`, in ms.
 
@@ -39,9 +39,9 @@ But each of its three runs had a handover that nobody had asked for, and one had
 
 **Cost.** A fault takes about 26,000 handshakes and not 13,000, over 20 s and not 7. A node that fails twice, over a minute apart, costs its clients a second failover.
 
-## Yielding, which failed
+## Yielding
 
-A client put its turn off for a third of the spread, up to four times, while its last answer had taken over twice its usual time and a margin.
+[A client puts its turn off](../client/backlog.go) for a third of the spread, up to four times, while its last answer has taken over twice its usual time and 50 ms, or other clients of its process wait to connect.
 
 | Three kills in a run | The worst append in the first second | The worst after it |
 |---|---|---|
@@ -53,6 +53,8 @@ A client put its turn off for a third of the spread, up to four times, while its
 
 With 5 ms the dials fell from about 2,000 a second to 650, **and the p50 stayed at 40**. It fell to 10 only nine seconds after the kill, with 1,500 dials a second still going on. With 50 ms the turns that had been put off came back together, at up to 4,000 a second.
 Either way clients were without a spare for longer. My guess had come from runs in which other programs took some of the load's cores. There the load was late, and not the nodes.
+
+So I removed it. But at 78% of the size, `power-cut` then left clients unanswered for 29 s, with the load processes full of spares' handshakes. With it put back, that was about 20 s. These are one run each.
 
 ## What a handshake costs
 

@@ -10,9 +10,11 @@ Found by a model that measured the headline, an outage. **Fixed.** Nothing was l
   | `power-cut` on 32 cores, with `-secure -own-cores` | Dials for each client | All were answered after, s |
   |---|--:|--:|
   | Before, after three kills | 5.7 | 26.2 |
-  | After, with the spares [yielding](../going-back.md#yielding-which-failed) | 3.3, 2.2 | 13.7, 14.5 |
+  | After, with the spares [yielding](../going-back.md#yielding) | 3.3, 2.2 | 13.7, 14.5 |
+  | A later build, at 78% of the size on a busier machine | Not recorded | About 20 |
+  | The same, without the yielding | 3.5 | 28.9 |
 
-  The parts were not measured apart, and separate machines were not tried again.
+  The other parts were not measured apart, and separate machines were not tried again.
 - **Tests.** `TestClientsOfOneProcessWasteNoHandshake`, `TestClientsOfOneProcessSeldomDialAnEndpointThatRefuses` and `TestClientsOfOneProcessDoNotQueueForAFrozenNode`, in `client`, in virtual time.
 - **Cost.** With over 32 clients in a process, an attempt at a frozen node can take twice its timeout. Over a round trip of 100 ms, a process makes only 80 connections a second to each node.
 - **Beyond it.** The aim of 8 s is missed. The nodes take 3 s to start, and 60,000 connections then share the cores with the backlog. Python, Rust and Java have no doors, and were not run with thousands of clients in a process.
