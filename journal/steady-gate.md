@@ -35,7 +35,7 @@ Each is from a new clone, on 32 otherwise idle cores, with only the dependencies
 |---|---|---|
 | `15f37286`, measuring its costs | 34 minutes | Two jobs of 5,288 failed, as above |
 | `378d6628` | 35 minutes, and 33 when it was submitted | Both passed |
-| `844aa67e` | 36 minutes | A new test of the Go client failed by gRPC, in both builds. It had been run only by the direct transport, and went with [the change that it tested](going-back.md#yielding-which-failed) |
+| `844aa67e` | 36 minutes | A new test of the Go client failed by gRPC, in both builds. It had been run only by the direct transport, and now allows for [the two responses of a new stream](../client/backlog_test.go) |
 
 ## Wrong guesses
 

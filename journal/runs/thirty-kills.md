@@ -2,7 +2,7 @@
 
 - **Question.** What does the sequencer's death cost 60,000 TLS clients at peak, over enough kills to tell a change from noise? And where does that time go?
 - **Answer.** The median kill's worst append took 396 ms, against 578 in `94f429be`. Two of 30 took over a second, against six of 20. **The targets of 200 ms and 500 ms are missed, and so are a calm p99 of 25 ms and no unasked handovers.** The worst kill was no better, at 16 s against 10.
-- **Build.** "New" is `7ffcad53`, but for the order of its commits. It still had [the spares' yielding](../going-back.md#yielding-which-failed), which gained nothing and has since gone.
+- **Build.** "New" is `7ffcad53`, but for the order of its commits. It has [the spares' yielding](../going-back.md#yielding).
 
 ## The method
 
