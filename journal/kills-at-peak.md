@@ -77,7 +77,7 @@ To have the loop fire its timers in each round made the heartbeats' ticks punctu
 
 - **That two whole cores for each node would meet the calm target.** On a quiet host it is 18 to 24 ms between garbage collections. But some node collects every seven seconds, and over ten seconds it was 25 to 48.
 - **That relaying sets in under a failover's backlog.** Nearly every batch went directly to every copy. It did set in once while the disk was slow.
-- **That putting off the new spares would end the second peak.** [It gained nothing](going-back.md), though two of the three slowest seconds that were traced had the load processes busy with handshakes.
+- **That putting off the new spares would end the second peak.** [It gained nothing in a kill](going-back.md#yielding), though two of the three slowest seconds that were traced had the load processes busy with handshakes.
 - **That the benchmark was harmless.** Its dealer of cores asked the metadata store for the chain 50 times a second. And it left a new sequencer on two cores until the store had recorded the handover.
 
 ## What stands in the way

@@ -112,6 +112,8 @@ Six more are traced in [the seeds of restores](../restore-seeds.md#six-seeds-of-
 
 These have not been fixed, or shown to be no bugs. They have no marked tests.
 
+- **Left by the fixes to late disks.** A holder that was away during a trim or a deletion [still sets those batches aside](../bugs/ring-keeps-deleted-entries.md), so `given-up list` shows them. In a log that is recovering, `accept-loss` finishes copying a damaged segment though a late node comes up that the segment does not name.
+- **Seen once, in a random story of two restores.** Two entries were blocked, and returned later. An empty segment on absent nodes probably explains it.
 - **Seen by the recorder, on a line of work after 0.2.1 that was not kept.** In `quotas` a node crashed, and in `slow-disks` a node kept reporting a hung fsync. Neither's evidence is left, and nobody knows whether 0.2.1 has them.
 - **Seen once, under the race detector on a swamped machine.** In `TestEntriesThatReturnAfterAnAcceptedLossCanBeSavedUntilTheyArePurged`, `accept-loss` on `etcd` was refused for a minute, just after a learner had been added and removed. The test now logs the refusal, and eight more runs passed.
 - **Seen once, as the disk filled.** The late swap of `TestASwapOrMigrationThatWasGivenUpUndoesNoLaterOne` got `UNKNOWN`, where the test expects `STALE`.

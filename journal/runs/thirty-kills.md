@@ -56,6 +56,16 @@ When calm the nodes compute on 15 cores of their 20 and the load on 10 of its 12
 | 1,250 | 2.0 s after a kill | Commits took 8 ms, with 2,300 dials a second. The slowest appends were offered to the client 851 ms late | The same, and measured |
 | 4,212 | 9.1 s after a kill | Syncs took 7 to 30 ms on every replica, and commits 87 to 146. No node's cores were full. The sequencer relayed, as for a full link | The one disk, which all the nodes share. Why it relayed was not traced |
 
+## Twelve writers, and a light load
+
+`dd74e491` ran by turns with `94f429be` on another such machine: `bin/benchmarks -warmup 5s twelve`, and `-scale 0.2 -phases calm light`. [The manual](../../docs/performance.md#twelve-writers) has the first.
+The light load's p99 was 2.7, 2.7 and 2.1 ms, against 6.7, 6.7 and 7.2. The twelve writers' own processes take a quarter more processor time than in `94f429be`, which was not traced.
+
+## 120,000 clients still collapse
+
+At the same total rate their p50 is 1.6 s and their p99 9.4 s. The sequencer's window is full, commits take 110 to 120 ms, and four or five cores are idle. A smaller run with the data in memory did the same, so the disk is not the cause.
+**It was not traced, and has no test**, since it has shown only on a whole machine. One guess is untested: `-own-cores` gives each of so many nodes a single core, which may be too little for a replica that also has clients.
+
 ## Not measured
 
 - This build without `-own-cores`, and on separate machines.
